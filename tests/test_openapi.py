@@ -30,6 +30,7 @@ OPERATIONS = {
 }
 JSON_TYPE = "application/json"
 COLLECTION_PATH = "/v1/collections/{name}"
+ALIAS_PATH = "/v1/aliases/{alias}"
 CENTROID_PART = struct.pack("<II3f", 1, 3, 1, 2, 3)
 ROW_PART = CENTROID_PART + struct.pack("<Q", 8) + b'[{"category": "bags"}]'
 BINARY_EXAMPLES = {"addRowPart": ROW_PART, "addCentroidPart": CENTROID_PART}
@@ -127,7 +128,7 @@ def test_document_lists_exactly_the_routes_of_the_source():
 @pytest.mark.parametrize("path", DOCUMENT["paths"])
 def test_server_allows_exactly_the_documented_methods(cluster, path):
     response = cluster.get_client().send(
-        "OPTIONS", path.format(name="a", job_id="a", index=0, file="a")
+        "OPTIONS", path.format(name="a", alias="a", job_id="a", index=0, file="a")
     )
     assert response.status == 405
     expected = {method for method, other_path in OPERATIONS if other_path == path}
@@ -142,6 +143,11 @@ def test_example_succeeds_with_a_documented_response(example_collection, method,
     else:
         parameters["job_id"] = start_import(example_collection)
     body = get_example(method, path)
+    if "{alias}" in path:
+        parameters["alias"] = f"{example_collection.name}_alias"
+        target = {"collection": example_collection.name}
+        example_collection.client.call("PUT", ALIAS_PATH.format(**parameters), target)
+        body = target if method == "PUT" else body
     response = send_checked(example_collection.client, method, path, body, **parameters)
     assert response.status == 200, response.content
 
@@ -150,7 +156,9 @@ def test_example_succeeds_with_a_documented_response(example_collection, method,
     ("method", "path"), [key for key in OPERATIONS if get_request_schema(*key)]
 )
 def test_server_accepts_exactly_the_documented_request_fields(cluster, method, path):
-    response = send_checked(cluster.get_client(), method, path, {"?": 0}, name="a", job_id="a")
+    response = send_checked(
+        cluster.get_client(), method, path, {"?": 0}, name="a", alias="a", job_id="a"
+    )
     assert response.status == 400
     accepted = response.body["error"]["message"].partition("expected one of: ")[2].split(", ")
     assert set(accepted) == get_request_schema(method, path)["properties"].keys()
@@ -158,11 +166,12 @@ def test_server_accepts_exactly_the_documented_request_fields(cluster, method, p
 
 @pytest.mark.parametrize(("method", "path"), [key for key in OPERATIONS if "{" in key[1]])
 def test_absent_resource_yields_a_documented_error(cluster, method, path):
-    creates_collection = (method, path) == ("PUT", COLLECTION_PATH)
-    parameters = {"name": "a.b" if creates_collection else "absent", "job_id": "a", "index": 0}
+    prepares_name = (method, path) in (("PUT", COLLECTION_PATH), ("POST", f"{ALIAS_PATH}/sessions"))
+    name = "a.b" if prepares_name else "absent"
+    parameters = {"name": name, "alias": name, "job_id": "a", "index": 0}
     body = get_example(method, path)
     response = send_checked(cluster.get_client(), method, path, body, file="a", **parameters)
-    assert response.status == (400 if creates_collection else 404)
+    assert response.status == (400 if prepares_name else 404)
 
 
 def test_failed_job_is_documented(example_collection):

@@ -141,7 +141,9 @@ def test_only_probes_and_static_files_are_public():
 def test_every_route_requires_its_documented_permission(cluster):
     write_key, read_only_key = read_key(cluster, "read-write"), read_key(cluster, "read-only")
     for (method, path), requirement in REQUIREMENTS.items():
-        target = path.format(name="absent", job_id="absent", index=0, file="main.js")
+        target = path.format(
+            name="absent", alias="absent", job_id="absent", index=0, file="main.js"
+        )
         for api_key in (None, "", write_key[:-1] + "x", read_only_key, write_key):
             client = dataclasses.replace(cluster.get_client(), api_key=api_key)
             # The malformed body keeps a permitted call from having an effect.
@@ -233,7 +235,7 @@ def test_no_name_in_a_request_becomes_a_server_path(cluster):
     for name in names:
         for method, path in REQUIREMENTS:
             if "{" in path:
-                target = path.format(name=name, job_id=name, index=0, file=name)
+                target = path.format(name=name, alias=name, job_id=name, index=0, file=name)
                 response = client.send(method, target, {"dimension": 2} if method == "PUT" else {})
                 assert response.status in (400, 404), f"{method} {target}"
                 assert client.api_key.encode() not in response.content

@@ -58,5 +58,19 @@ TEST(ParseBearerTokenTest, AcceptsOnlyTheBearerSchemeInAnyCase) {
   EXPECT_EQ(ParseBearerToken("Bearer"), "");
 }
 
+TEST(ApiKeysTest, RefusesMalformedNamedKeysWithoutQuotingThem) {
+  for (const char* line :
+       {"secret-key-000001", "a secret-key-000001 * read-only",
+        "a read-only x,,y secret-key-000001", "a read-only * secret",
+        "a read-only * secret-key-000001 extra",
+        "a read-only x secret-key-000001\nb read-only * secret-key-000001"}) {
+    ApiKeys keys;
+    const absl::Status status = keys.AddNamedKeys(line);
+    EXPECT_TRUE(absl::IsInvalidArgument(status)) << line;
+    EXPECT_EQ(GetMessage(status).find("secret"), std::string::npos) << status;
+    EXPECT_TRUE(keys.IsEmpty());
+  }
+}
+
 }  // namespace
 }  // namespace sivf

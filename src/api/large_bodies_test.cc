@@ -76,7 +76,7 @@ TEST(LargeBodiesTest, GrpcSearchesAreRecognizedAndTheirRepliesHaveDeadlines) {
                   request.search().SerializeAsString())}) {
     EXPECT_TRUE(IsSearchMessage(*method, message));
     std::optional<MonotonicTime> deadline;
-    method->bind(message, {MonotonicTime(1h)})(
+    method->bind(message, {MonotonicTime(1h), Caller(), method})(
         loop, service,
         [&](GrpcReply reply) { deadline = reply.search_deadline; });
     EXPECT_EQ(deadline, MonotonicTime(1h + 1s));

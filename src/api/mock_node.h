@@ -43,6 +43,18 @@ class MockService : public Service {
               (std::string, std::string), (override));
   MOCK_METHOD(Result<std::vector<std::string>>, ListCollections, (),
               (override));
+  MOCK_METHOD(Result<std::string>, OpenAliasSession, (std::string), (override));
+  MOCK_METHOD(Result<AliasDescription>, SetAlias,
+              (AliasDescription, std::optional<std::string>), (override));
+  MOCK_METHOD(Result<AliasDescription>, GetAlias, (std::string), (override));
+  MOCK_METHOD(Task<absl::Status>, DeleteAlias,
+              (std::string, std::optional<std::string>), (override));
+  MOCK_METHOD(Result<std::vector<AliasDescription>>, ListAliases, (),
+              (override));
+  MOCK_METHOD(Result<RowCount>, CountRows,
+              (std::string, std::optional<FilterExpression>), (override));
+  MOCK_METHOD(Result<ScanPage>, ScanRows, (std::string, ScanRequest),
+              (override));
   MOCK_METHOD(Result<std::string>, CreateSession, (std::string), (override));
   MOCK_METHOD(Result<LogIndex>, UpsertRows,
               (std::string, std::vector<RowId>, RequestVectors, Identity),

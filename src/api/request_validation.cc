@@ -1,11 +1,31 @@
 #include "api/request_validation.h"
 
+#include <cmath>
+
 #include "base/quoted_text.h"
 
 namespace sivf {
 
-absl::Status CheckAttributeHitCount(const SearchRequest& request) {
+absl::Status CheckSearchRequest(const SearchRequest& request) {
+  const HitOptions& hit_options = request.hit_options;
+  if (hit_options.row_id.has_value() && !request.queries.sizes.empty()) {
+    return absl::InvalidArgumentError(
+        "the request has 'vector' and 'id', expected exactly one");
+  }
+  if (std::isnan(hit_options.max_distance.value_or(0)) ||
+      std::isnan(hit_options.search_after.value_or(Hit()).distance)) {
+    return absl::InvalidArgumentError(
+        "max_distance or search_after.distance is NaN, expected a number");
+  }
   const size_t hit_count = request.queries.sizes.size() * request.options.k;
+  if ((hit_options.group_by.has_value() ||
+       hit_options.search_after.has_value()) &&
+      hit_count > kMaxSelectedHitCount) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "group_by or search_after is given for %d hits (vectors times k), "
+        "expected at most %d",
+        hit_count, kMaxSelectedHitCount));
+  }
   if (!request.options.includes_attributes ||
       hit_count <= kMaxHitsWithAttributes) {
     return absl::OkStatus();
@@ -37,7 +57,7 @@ absl::Status CheckFilterOperators(const FilterExpression& clause) {
   return absl::InvalidArgumentError(
       is_comparison
           ? absl::StrFormat("has no operator for %s, expected at least one "
-                            "of: eq, in, gt, gte, lt, lte",
+                            "of: eq, in, gt, gte, lt, lte, prefix",
                             QuoteText(clause.field))
           : "has a comparison operator without 'field'");
 }

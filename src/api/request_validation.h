@@ -10,8 +10,8 @@
 
 namespace sivf {
 
-// Limits the number of hits with attributes.
-absl::Status CheckAttributeHitCount(const SearchRequest& request);
+// Requires a vector or an ID, and limits the number of hits with attributes.
+absl::Status CheckSearchRequest(const SearchRequest& request);
 
 // The messages of the functions below continue a sentence whose subject is the
 // path of the checked value.

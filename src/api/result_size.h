@@ -24,6 +24,10 @@ inline size_t CountResultValues(const RowBatch& rows) {
   return rows.values.size() + CountAttributeValues(rows.attribute_records);
 }
 
+inline size_t CountResultValues(const ScanPage& page) {
+  return page.rows.ids.size() + CountResultValues(page.rows);
+}
+
 inline size_t CountResultValues(const CollectionDescription& collection) {
   constexpr size_t kValuesPerSegment = 16;
   return collection.segments.size() * kValuesPerSegment;
@@ -55,7 +59,8 @@ bool IsLargeResult(const absl::StatusOr<T>& result) {
 // effect, which is known only of reads.
 template <typename T>
 size_t EstimateRefusableBytes(const absl::StatusOr<T>& result) {
-  constexpr bool kIsRows = std::is_same_v<T, RowBatch>;
+  constexpr bool kIsRows =
+      std::is_same_v<T, RowBatch> || std::is_same_v<T, ScanPage>;
   constexpr bool kIsHits = std::is_same_v<T, std::vector<SearchResult>>;
   constexpr size_t kBytesPerValue = kIsRows ? 16 : 64;
   return (kIsRows || kIsHits) && IsLargeResult(result)

@@ -8,6 +8,7 @@
 #include <ranges>
 #include <utility>
 
+#include "absl/container/flat_hash_map.h"
 #include "base/bytes.h"
 
 namespace sivf {
@@ -55,10 +56,18 @@ absl::StatusOr<std::string_view> TakeBytes(std::string_view& bytes,
   return std::exchange(bytes, bytes.substr(count)).substr(0, count);
 }
 
+bool IsKeyValid(proto::AttributeType type, std::string_view key) {
+  if (!IsArrayType(type)) return key.size() <= kMaxKeywordBytes;
+  if (key.size() > kMaxAttributeRecordBytes) return false;
+  while (TakeElementKey(key).has_value()) {
+  }
+  return key.empty();
+}
+
 bool AreKeysValid(const AttributeColumn& column) {
   if (!std::ranges::is_sorted(column.key_ends)) return false;
   for (uint32_t code = 1; code < column.GetCodeEnd(); ++code) {
-    if (column.GetKey(code).size() > kMaxKeywordBytes ||
+    if (!IsKeyValid(column.type, column.GetKey(code)) ||
         (code > 1 && column.GetKey(code - 1) >= column.GetKey(code))) {
       return false;
     }
@@ -66,19 +75,72 @@ bool AreKeysValid(const AttributeColumn& column) {
   return true;
 }
 
+// Replaces the keys of whole arrays by those of their elements.
+void SplitArrays(AttributeColumn& column) {
+  std::vector<std::string_view> elements;
+  absl::flat_hash_map<std::string_view, uint32_t> codes_by_key;
+  column.array_begins = {0, 0};
+  for (uint32_t code = 1; code < column.GetCodeEnd(); ++code) {
+    for (std::string_view rest = column.GetKey(code);
+         const auto key = TakeElementKey(rest);) {
+      elements.push_back(*key);
+      codes_by_key[*key];
+    }
+    column.array_begins.push_back(elements.size());
+  }
+  std::vector<std::string_view> sorted_keys;
+  sorted_keys.reserve(codes_by_key.size());
+  for (const auto& [key, code] : codes_by_key) sorted_keys.push_back(key);
+  std::ranges::sort(sorted_keys);
+  std::string keys;
+  std::vector<uint64_t> key_ends = {0};
+  for (const std::string_view key : sorted_keys) {
+    codes_by_key[key] = key_ends.size();
+    key_ends.push_back(keys.append(key).size());
+  }
+  column.element_codes.reserve(elements.size());
+  for (const std::string_view key : elements) {
+    column.element_codes.push_back(codes_by_key[key]);
+  }
+  column.keys.swap(keys);
+  column.key_ends.swap(key_ends);
+}
+
+// Calls `visit(code, row)` for each key or element, by ascending row.
+template <typename Visit>
+void VisitCodes(const AttributeColumn& column, Visit visit) {
+  const bool is_array = IsArrayType(column.type);
+  for (uint32_t row = 0; row < column.codes.size(); ++row) {
+    const uint32_t code = column.codes[row];
+    if (is_array) {
+      for (const uint32_t element : column.GetElementCodes(code)) {
+        visit(element, row);
+      }
+    } else if (code != 0) {
+      visit(code, row);
+    }
+  }
+}
+
+std::string EncodeArrayKey(const AttributeColumn& column, uint32_t array_code) {
+  std::string key;
+  for (const uint32_t code : column.GetElementCodes(array_code)) {
+    AppendElementKey(column.GetKey(code), key);
+  }
+  return key;
+}
+
 // Sorts the rows by counting.
 void BuildInvertedIndex(AttributeColumn& column) {
   // First the row count of each code, then its next free index.
   std::vector<uint32_t>& cursors = column.row_ends;
   cursors.resize(column.GetCodeEnd());
-  for (const uint32_t code : column.codes) ++cursors[code];
-  cursors[0] = 0;
+  VisitCodes(column, [&](uint32_t code, uint32_t /*row*/) { ++cursors[code]; });
   column.rows.resize(std::reduce(cursors.begin(), cursors.end()));
   std::exclusive_scan(cursors.begin(), cursors.end(), cursors.begin(), 0U);
-  for (uint32_t row = 0; row < column.codes.size(); ++row) {
-    const uint32_t code = column.codes[row];
-    if (code != 0) column.rows[cursors[code]++] = row;
-  }
+  VisitCodes(column, [&](uint32_t code, uint32_t row) {
+    column.rows[cursors[code]++] = row;
+  });
 }
 
 absl::StatusOr<AttributeColumn> TakeColumn(std::string_view& bytes,
@@ -97,6 +159,7 @@ absl::StatusOr<AttributeColumn> TakeColumn(std::string_view& bytes,
                         TakeBytes(bytes, row_count * sizeof(uint32_t)));
   column.codes.resize(GetMaskWordCount(row_count) * kMaskWordRowCount);
   codes.copy(reinterpret_cast<char*>(column.codes.data()), codes.size());
+  column.type = static_cast<proto::AttributeType>(header.type);
   if (header.type > proto::AttributeType_MAX ||
       column.name.size() > kMaxAttributeNameBytes || !AreKeysValid(column) ||
       std::ranges::any_of(column.codes, [&](uint32_t code) {
@@ -106,7 +169,7 @@ absl::StatusOr<AttributeColumn> TakeColumn(std::string_view& bytes,
         "an attribute column of type %d with %d keys is malformed", header.type,
         header.key_count));
   }
-  column.type = static_cast<proto::AttributeType>(header.type);
+  if (IsArrayType(column.type)) SplitArrays(column);
   BuildInvertedIndex(column);
   return column;
 }
@@ -162,7 +225,12 @@ const AttributeColumn* AttributeColumns::FindColumn(
 std::string AttributeColumns::GetRecord(size_t row) const {
   std::string record;
   for (const AttributeColumn& column : columns_) {
-    if (const uint32_t code = column.codes[row]; code != 0) {
+    const uint32_t code = column.codes[row];
+    if (code == 0) continue;
+    if (IsArrayType(column.type)) {
+      AppendAttribute({column.name, column.type, EncodeArrayKey(column, code)},
+                      record);
+    } else {
       AppendAttribute({column.name, column.type, column.GetKey(code)}, record);
     }
   }

@@ -19,6 +19,10 @@ namespace sivf {
 // One field of all rows. A row's *code* is 0 if it lacks the field, or else 1
 // plus the rank of its key among the distinct keys, so a range of keys is a
 // range of codes.
+//
+// An array column is serialized in the same way, with the key of each whole
+// array. In memory, the keys and the inverted index are those of its elements,
+// and `codes` has each row's *array code*, which selects its elements' codes.
 struct AttributeColumn {
   // Returns 1 more than the greatest code.
   uint32_t GetCodeEnd() const { return key_ends.size(); }
@@ -32,7 +36,15 @@ struct AttributeColumn {
   // Returns the least code whose key is at least `key`, or GetCodeEnd().
   uint32_t FindCode(std::string_view key) const;
 
-  // Returns the rows with a code in [begin, end). Requires begin >= 1.
+  // Returns the codes of an array's elements; none for the array code 0.
+  std::span<const uint32_t> GetElementCodes(uint32_t array_code) const {
+    return std::span(element_codes)
+        .subspan(array_begins[array_code],
+                 array_begins[array_code + 1] - array_begins[array_code]);
+  }
+
+  // Returns the rows with a code in [begin, end), once per matching element of
+  // an array. Requires begin >= 1.
   std::span<const uint32_t> GetRows(uint32_t begin, uint32_t end) const {
     return std::span(rows).subspan(row_ends[begin - 1],
                                    row_ends[end - 1] - row_ends[begin - 1]);
@@ -47,6 +59,10 @@ struct AttributeColumn {
   // by (code, row), and where those of each code end.
   std::vector<uint32_t> rows;
   std::vector<uint32_t> row_ends;
+  // Only for an array type: the elements of the distinct arrays, and where
+  // those of each array code begin, followed by their count.
+  std::vector<uint32_t> element_codes;
+  std::vector<uint32_t> array_begins;
 };
 
 // Immutable and thread-safe.

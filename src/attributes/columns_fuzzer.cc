@@ -11,7 +11,11 @@ std::vector<std::string> GenerateFuzzSeeds() {
   const std::string first = MakeRecord({{"brand", "acme"}, {"price", 2.5}});
   const std::string second = MakeRecord({{"brand", "zeta"}, {"sold", true}});
   const std::vector<std::string_view> records = {first, "", second};
-  return {'\3' + AttributeColumns::Serialize(records)};
+  const std::string array =
+      MakeRecord({{"brand", std::vector<std::string>{"zeta", "acme"}}});
+  const std::vector<std::string_view> array_records = {array, ""};
+  return {'\3' + AttributeColumns::Serialize(records),
+          '\2' + AttributeColumns::Serialize(array_records)};
 }
 
 void RunFuzzInput(std::string_view input) {

@@ -13,6 +13,14 @@ namespace {
 // Returns the least key that is greater than `key`.
 std::string GetSuccessor(const std::string& key) { return key + '\0'; }
 
+// Returns the least key that is greater than all keys that start with `prefix`.
+std::optional<std::string> GetPrefixEnd(std::string prefix) {
+  while (prefix.ends_with('\xff')) prefix.pop_back();
+  if (prefix.empty()) return std::nullopt;
+  prefix.back() = static_cast<char>(static_cast<uint8_t>(prefix.back()) + 1);
+  return prefix;
+}
+
 bool IsBelowEnd(std::string_view key, const proto::KeyRange& range) {
   return !range.has_end() || key < range.end();
 }
@@ -29,7 +37,13 @@ absl::StatusOr<std::vector<std::string>> ConvertValues(
     const FilterExpression::Comparison& comparison, const std::string& path) {
   std::vector<std::string> keys;
   for (const AttributeValue& value : comparison.values) {
-    absl::StatusOr<std::string> key = ConvertToKey(field, value);
+    absl::StatusOr<std::string> key = ConvertOperandToKey(field, value);
+    if (comparison.filter_operator == FilterOperator::kPrefix &&
+        GetElementType(field.type()) != proto::ATTRIBUTE_KEYWORD) {
+      key = absl::InvalidArgumentError(absl::StrFormat(
+          "requires a keyword attribute, but %s has the type %s",
+          QuoteText(field.name()), kAttributeTypeNames[field.type()]));
+    }
     if (!key.ok()) {
       std::string subject = absl::StrFormat(
           "%s.%s", path,
@@ -54,7 +68,10 @@ void NarrowRange(FilterOperator filter_operator, const std::string& key,
     const std::string begin = filter_operator == kGt ? GetSuccessor(key) : key;
     if (begin > range.begin()) range.set_begin(begin);
   }
-  if (filter_operator != kGt && filter_operator != kGte) {
+  if (filter_operator == kPrefix) {
+    const std::optional<std::string> end = GetPrefixEnd(key);
+    if (end.has_value() && IsBelowEnd(*end, range)) range.set_end(*end);
+  } else if (filter_operator != kGt && filter_operator != kGte) {
     const std::string end = filter_operator == kLt ? key : GetSuccessor(key);
     if (IsBelowEnd(end, range)) range.set_end(end);
   }
@@ -111,15 +128,23 @@ absl::Status CompileClause(const AttributeSchema& schema,
   return absl::OkStatus();
 }
 
+bool IsKeyInRanges(const proto::Filter& clause, std::string_view key) {
+  const auto range =
+      std::partition_point(clause.ranges().begin(), clause.ranges().end(),
+                           [&](const proto::KeyRange& candidate) {
+                             return !IsBelowEnd(key, candidate);
+                           });
+  return range != clause.ranges().end() && range->begin() <= key;
+}
+
 bool MatchesComparison(const proto::Filter& clause, std::string_view record) {
-  while (const std::optional<Attribute> attribute = TakeAttribute(record)) {
-    if (attribute->name != clause.field()) continue;
-    const auto range =
-        std::partition_point(clause.ranges().begin(), clause.ranges().end(),
-                             [&](const proto::KeyRange& candidate) {
-                               return !IsBelowEnd(attribute->key, candidate);
-                             });
-    return range != clause.ranges().end() && range->begin() <= attribute->key;
+  std::optional<Attribute> attribute = FindAttribute(record, clause.field());
+  if (!attribute.has_value()) return false;
+  if (!IsArrayType(attribute->type)) {
+    return IsKeyInRanges(clause, attribute->key);
+  }
+  while (const auto element_key = TakeElementKey(attribute->key)) {
+    if (IsKeyInRanges(clause, *element_key)) return true;
   }
   return false;
 }
@@ -138,6 +163,18 @@ bool MatchesFilter(const proto::Filter& filter, std::string_view record) {
                         [&](const proto::Filter& clause, uint64_t rows) {
                           return MatchesComparison(clause, record) ? rows : 0;
                         }) != 0;
+}
+
+proto::Filter MakeExclusionFilter(const std::string& field,
+                                  const std::set<std::string>& keys) {
+  proto::Filter filter;
+  filter.set_kind(proto::Filter::NOT);
+  proto::Filter& comparison = *filter.add_operands();
+  comparison.set_field(field);
+  for (const std::string& key : keys) {
+    NarrowRange(FilterOperator::kEq, key, *comparison.add_ranges());
+  }
+  return filter;
 }
 
 size_t CountClauses(const proto::Filter& filter) {

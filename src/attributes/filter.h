@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -18,11 +19,11 @@ inline constexpr size_t kMaxFilterDepth = 32;
 inline constexpr size_t kMaxFilterClauseCount = 1024;
 inline constexpr size_t kMaxFilterValueCount = 10'000;
 
-enum class FilterOperator : uint8_t { kEq, kIn, kGt, kGte, kLt, kLte };
+enum class FilterOperator : uint8_t { kEq, kIn, kGt, kGte, kLt, kLte, kPrefix };
 
 // By FilterOperator.
-inline constexpr std::array<std::string_view, 6> kFilterOperatorNames = {
-    "eq", "in", "gt", "gte", "lt", "lte"};
+inline constexpr std::array<std::string_view, 7> kFilterOperatorNames = {
+    "eq", "in", "gt", "gte", "lt", "lte", "prefix"};
 
 // By proto::Filter::Kind: the member of a request that marks the kind.
 inline constexpr std::array<std::string_view, 4> kFilterKindNames = {
@@ -38,7 +39,7 @@ struct FilterExpression {
   proto::Filter::Kind kind = proto::Filter::COMPARISON;
   std::vector<FilterExpression> operands;
   std::string field;
-  std::vector<Comparison> comparisons;  // All must hold.
+  std::vector<Comparison> comparisons;  // All must hold for one element.
 };
 
 // Returns InvalidArgument, naming the clause's path from "filter", if a field
@@ -65,6 +66,10 @@ Mask EvaluateFilter(const Clause& clause, const Mask& rows,
 }
 
 bool MatchesFilter(const proto::Filter& filter, std::string_view record);
+
+// Returns a filter for the rows whose `field` is absent or has none of `keys`.
+proto::Filter MakeExclusionFilter(const std::string& field,
+                                  const std::set<std::string>& keys);
 
 // Includes `filter` itself, and the operators AND, OR and NOT.
 size_t CountClauses(const proto::Filter& filter);

@@ -27,8 +27,21 @@ bool Compare(FilterOperator filter_operator, const AttributeValue& actual,
       return actual < values[0];
     case kLte:
       return actual <= values[0];
+    case kPrefix:
+      return std::get<std::string>(actual).starts_with(
+          std::get<std::string>(values[0]));
   }
   return false;
+}
+
+std::vector<AttributeValue> ListElements(const AttributeValue& value) {
+  if (const auto* keywords = std::get_if<std::vector<std::string>>(&value)) {
+    return {keywords->begin(), keywords->end()};
+  }
+  if (const auto* integers = std::get_if<std::vector<int64_t>>(&value)) {
+    return {integers->begin(), integers->end()};
+  }
+  return {value};
 }
 
 // The meaning of a filter, on values instead of keys.
@@ -46,10 +59,15 @@ bool MatchesByReference(const FilterExpression& filter,
       return !matches(filter.operands[0]);
     default:
       return row.contains(filter.field) &&
-             std::ranges::all_of(filter.comparisons, [&](const auto& term) {
-               return Compare(term.filter_operator, row.at(filter.field),
-                              term.values);
-             });
+             std::ranges::any_of(ListElements(row.at(filter.field)),
+                                 [&](const AttributeValue& element) {
+                                   return std::ranges::all_of(
+                                       filter.comparisons,
+                                       [&](const auto& term) {
+                                         return Compare(term.filter_operator,
+                                                        element, term.values);
+                                       });
+                                 });
   }
 }
 
@@ -57,12 +75,25 @@ class RandomFilterTest : public testing::TestWithParam<uint64_t> {
  protected:
   size_t GenerateIndex(size_t count) { return random_() % count; }
 
-  AttributeValue GenerateValue(const proto::AttributeField& field) {
+  template <typename Element>
+  std::vector<Element> GenerateArray(proto::AttributeType element_type) {
+    std::vector<Element> elements(GenerateIndex(4));
+    for (Element& element : elements) {
+      element = std::get<Element>(GenerateValue(element_type));
+    }
+    return elements;
+  }
+
+  AttributeValue GenerateValue(proto::AttributeType type) {
     using Floats = std::numeric_limits<double>;
     using Integers = std::numeric_limits<int64_t>;
     const bool is_extreme = GenerateIndex(10) == 0;
     const int64_t integer = static_cast<int64_t>(GenerateIndex(300)) - 150;
-    switch (field.type()) {
+    switch (type) {
+      case proto::ATTRIBUTE_KEYWORD_ARRAY:
+        return GenerateArray<std::string>(GetElementType(type));
+      case proto::ATTRIBUTE_INTEGER_ARRAY:
+        return GenerateArray<int64_t>(GetElementType(type));
       case proto::ATTRIBUTE_KEYWORD:
         return std::string(GenerateIndex(4), "\0a\xff"[GenerateIndex(3)]);
       case proto::ATTRIBUTE_FLOAT:
@@ -82,7 +113,7 @@ class RandomFilterTest : public testing::TestWithParam<uint64_t> {
     AttributeMap row;
     for (const proto::AttributeField& field : schema_) {
       if (field.name() != "unused" && GenerateIndex(5) > 0) {
-        row[field.name()] = GenerateValue(field);
+        row[field.name()] = GenerateValue(field.type());
       }
     }
     return row;
@@ -97,14 +128,17 @@ class RandomFilterTest : public testing::TestWithParam<uint64_t> {
       for (auto& operand : filter.operands) operand = GenerateFilter(depth - 1);
       return filter;
     }
-    const auto& field = schema_[static_cast<int>(GenerateIndex(5))];
+    const auto& field =
+        schema_[static_cast<int>(GenerateIndex(schema_.size()))];
+    const proto::AttributeType type = GetElementType(field.type());
     filter.field = field.name();
-    std::array operators = {kEq, kIn, kGt, kGte, kLt, kLte};
+    std::vector operators = {kEq, kIn, kGt, kGte, kLt, kLte};
+    if (type == proto::ATTRIBUTE_KEYWORD) operators.push_back(kPrefix);
     std::ranges::shuffle(operators, random_);
     for (size_t i = GenerateIndex(2) + 1; i-- > 0;) {
       std::vector<AttributeValue> values(operators[i] == kIn ? GenerateIndex(40)
                                                              : 1);
-      for (AttributeValue& value : values) value = GenerateValue(field);
+      for (AttributeValue& value : values) value = GenerateValue(type);
       filter.comparisons.push_back({operators[i], values});
     }
     return filter;
@@ -114,7 +148,9 @@ class RandomFilterTest : public testing::TestWithParam<uint64_t> {
   const AttributeSchema schema_ = MakeSchema({{"active", "bool"},
                                               {"brand", "keyword"},
                                               {"price", "float"},
+                                              {"sizes", "integer[]"},
                                               {"stock", "integer"},
+                                              {"tags", "keyword[]"},
                                               {"unused", "integer"}});
 };
 

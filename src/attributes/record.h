@@ -4,7 +4,8 @@
 //   uint8 name size, uint8 type, uint16 key size, name, key.
 //
 // A *key* encodes a value so that byte order equals the order of the values,
-// which lets one comparison serve all types.
+// which lets one comparison serve all types. The key of an array is the uint16
+// size and the key of each element, in the order of the request.
 
 #pragma once
 
@@ -14,6 +15,7 @@
 #include <string>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "base/status.h"
 #include "sivf/attributes.pb.h"
@@ -25,13 +27,27 @@ inline constexpr size_t kMaxKeywordBytes = 1024;
 inline constexpr size_t kMaxAttributeRecordBytes = 4096;
 inline constexpr size_t kAttributeHeaderBytes = 4;
 
-// A value as requests and responses carry it. The index of an alternative is
-// its proto::AttributeType. A float32 is a double, and a timestamp is a string.
-using AttributeValue = std::variant<std::string, double, int64_t, bool>;
+// A value as requests and responses carry it. A float32 is a double, and a
+// timestamp is a string.
+using AttributeValue =
+    std::variant<std::string, double, int64_t, bool, std::vector<std::string>,
+                 std::vector<int64_t>>;
 
-inline proto::AttributeType GetAttributeType(const AttributeValue& value) {
-  return static_cast<proto::AttributeType>(value.index());
+proto::AttributeType GetAttributeType(const AttributeValue& value);
+
+inline bool IsArrayType(proto::AttributeType type) {
+  return type == proto::ATTRIBUTE_KEYWORD_ARRAY ||
+         type == proto::ATTRIBUTE_INTEGER_ARRAY;
 }
+
+// Returns `type` itself unless it is an array type.
+proto::AttributeType GetElementType(proto::AttributeType type);
+
+void AppendElementKey(std::string_view element_key, std::string& array_key);
+
+// Removes and returns the first element of `array_key`, which may be arbitrary
+// bytes. Returns nothing if there is no complete one.
+std::optional<std::string_view> TakeElementKey(std::string_view& array_key);
 
 // Encodes -0.0 as 0.0. Requires that `value` is not NaN.
 std::string EncodeAttributeKey(const AttributeValue& value);
@@ -76,6 +92,13 @@ inline std::optional<Attribute> TakeAttribute(std::string_view& record) {
   record.remove_prefix(size);
   return attribute;
 }
+
+std::optional<Attribute> FindAttribute(std::string_view record,
+                                       std::string_view name);
+
+// Returns the attributes of `record` whose name is in `names`.
+std::string SelectAttributes(std::string_view record,
+                             const std::vector<std::string>& names);
 
 // An array of records has one per row, but omits the empty ones at its end, so
 // rows without attributes cost nothing. These functions maintain such an array

@@ -78,6 +78,8 @@ RowMatcher::Clause RowMatcher::BindClause(const proto::Filter& filter,
   if (filter.kind() == proto::Filter::COMPARISON) {
     clause.column = columns.FindColumn(filter.field());
     if (clause.column != nullptr) BindComparison(filter, clause);
+    // Several elements of one array may match.
+    clause.max_match_count = std::min(clause.max_match_count, row_count);
     return clause;
   }
   std::vector<Clause>& operands = clause.operand_clauses;
@@ -136,7 +138,8 @@ RowMatcher::MaskBlock RowMatcher::CompareCodes(const Clause& clause,
                                                size_t first_word_index,
                                                const MaskBlock& rows) {
   MaskBlock matches;
-  if (clause.ranges.size() > kMaxVectorizedRangeCount) {
+  if (clause.ranges.size() > kMaxVectorizedRangeCount ||
+      (!clause.ranges.empty() && IsArrayType(clause.column->type))) {
     for (size_t i = 0; i < MaskBlock::kWordCount; ++i) {
       if (rows.words[i] == 0) continue;
       matches.words[i] =
@@ -164,12 +167,18 @@ uint64_t RowMatcher::SearchCodes(const Clause& clause, size_t word_index,
                                  uint64_t rows) {
   const uint32_t* const codes =
       &clause.column->codes[word_index * kMaskWordRowCount];
+  const auto is_in_ranges = [&](uint32_t code) {
+    const auto range =
+        std::ranges::upper_bound(clause.ranges, code, {}, &CodeRange::end);
+    return range != clause.ranges.end() && range->begin <= code;
+  };
+  const bool is_array = IsArrayType(clause.column->type);
   uint64_t matches = 0;
   for (; rows != 0; rows &= rows - 1) {
     const int bit = std::countr_zero(rows);
-    const auto range = std::ranges::upper_bound(clause.ranges, codes[bit], {},
-                                                &CodeRange::end);
-    if (range != clause.ranges.end() && range->begin <= codes[bit]) {
+    if (is_array ? std::ranges::any_of(
+                       clause.column->GetElementCodes(codes[bit]), is_in_ranges)
+                 : is_in_ranges(codes[bit])) {
       matches |= uint64_t{1} << bit;
     }
   }

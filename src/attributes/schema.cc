@@ -21,6 +21,12 @@ std::string FormatValue(double number) {
 }
 std::string FormatValue(int64_t number) { return std::to_string(number); }
 std::string FormatValue(bool value) { return value ? "true" : "false"; }
+std::string FormatValue(const std::vector<std::string>& keywords) {
+  return keywords.empty() ? "an empty array" : "an array of strings";
+}
+std::string FormatValue(const std::vector<int64_t>& integers) {
+  return integers.empty() ? "an empty array" : "an array of integers";
+}
 
 std::optional<double> ConvertToDouble(const AttributeValue& value) {
   if (const auto* number = std::get_if<double>(&value)) return *number;
@@ -34,6 +40,11 @@ std::optional<double> ConvertToDouble(const AttributeValue& value) {
 std::optional<std::string> EncodeKeyAs(proto::AttributeType type,
                                        const AttributeValue& value) {
   if (GetAttributeType(value) == type) return EncodeAttributeKey(value);
+  // An empty array is valid for both array types.
+  if (IsArrayType(type) && IsArrayType(GetAttributeType(value)) &&
+      EncodeAttributeKey(value).empty()) {
+    return "";
+  }
   if (const std::optional<double> number = ConvertToDouble(value)) {
     if (type == proto::ATTRIBUTE_FLOAT) return EncodeAttributeKey(*number);
     const double rounded = static_cast<float>(*number);
@@ -63,6 +74,24 @@ std::string_view DescribeValidValues(proto::AttributeType type) {
     default:
       return "";
   }
+}
+
+absl::StatusOr<std::string> ConvertToKeyOfType(
+    const proto::AttributeField& field, proto::AttributeType type,
+    const AttributeValue& value) {
+  if (std::optional<std::string> key = EncodeKeyAs(type, value)) {
+    return *std::move(key);
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "is %s, but %s has the type %s%s",
+      std::visit([](const auto& typed) { return FormatValue(typed); }, value),
+      QuoteText(field.name()), kAttributeTypeNames[field.type()],
+      DescribeValidValues(type)));
+}
+
+size_t GetMaxKeyBytes(proto::AttributeType type) {
+  if (IsArrayType(type)) return kMaxAttributeRecordBytes;
+  return type == proto::ATTRIBUTE_KEYWORD ? kMaxKeywordBytes : sizeof(uint64_t);
 }
 
 AttributeSchema::const_iterator FindLowerBound(const AttributeSchema& schema,
@@ -95,10 +124,10 @@ absl::Status DeclareAttribute(std::string_view name, std::string_view type_name,
                               AttributeSchema& schema) {
   const auto* const type = std::ranges::find(kAttributeTypeNames, type_name);
   if (type == kAttributeTypeNames.end()) {
-    return absl::InvalidArgumentError(
-        absl::StrFormat("is %s, expected 'keyword', 'float', 'float32', "
-                        "'integer', 'bool' or 'timestamp'",
-                        QuoteText(type_name)));
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "is %s, expected 'keyword', 'float', 'float32', "
+        "'integer', 'bool', 'timestamp', 'keyword[]' or 'integer[]'",
+        QuoteText(type_name)));
   }
   if (name.empty() || name.size() > kMaxAttributeNameBytes) {
     return absl::InvalidArgumentError(
@@ -119,6 +148,32 @@ absl::Status DeclareAttribute(std::string_view name, std::string_view type_name,
       static_cast<proto::AttributeType>(type - kAttributeTypeNames.begin()));
   std::rotate(schema.pointer_begin() + index, schema.pointer_end() - 1,
               schema.pointer_end());
+  return absl::OkStatus();
+}
+
+absl::Status ExtendSchema(const AttributeSchema& added,
+                          AttributeSchema& schema) {
+  for (const proto::AttributeField& field : added) {
+    const std::string subject = "attribute " + QuoteText(field.name());
+    if (!proto::AttributeType_IsValid(field.type())) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("%s has the unknown type %d", subject, field.type()));
+    }
+    const std::string_view type_name = kAttributeTypeNames[field.type()];
+    const auto declared = FindAttributeField(schema, field.name());
+    if (declared.ok() && (*declared)->type() != field.type()) {
+      return absl::AlreadyExistsError(absl::StrFormat(
+          "%s has the type %s, which cannot change to %s", subject,
+          kAttributeTypeNames[(*declared)->type()], type_name));
+    }
+    if (declared.ok()) continue;
+    const absl::Status status =
+        DeclareAttribute(field.name(), type_name, schema);
+    if (!status.ok()) {
+      return absl::InvalidArgumentError(
+          absl::StrFormat("%s %s", subject, GetMessage(status)));
+    }
+  }
   return absl::OkStatus();
 }
 
@@ -144,14 +199,12 @@ AttributeValue MakeExactNumber(double number) {
 
 absl::StatusOr<std::string> ConvertToKey(const proto::AttributeField& field,
                                          const AttributeValue& value) {
-  if (std::optional<std::string> key = EncodeKeyAs(field.type(), value)) {
-    return *std::move(key);
-  }
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "is %s, but %s has the type %s%s",
-      std::visit([](const auto& typed) { return FormatValue(typed); }, value),
-      QuoteText(field.name()), kAttributeTypeNames[field.type()],
-      DescribeValidValues(field.type())));
+  return ConvertToKeyOfType(field, field.type(), value);
+}
+
+absl::StatusOr<std::string> ConvertOperandToKey(
+    const proto::AttributeField& field, const AttributeValue& value) {
+  return ConvertToKeyOfType(field, GetElementType(field.type()), value);
 }
 
 absl::Status NormalizeAttributeRecord(const AttributeSchema& schema,
@@ -183,8 +236,7 @@ size_t GetMaxAttributeRecordBytes(const AttributeSchema& schema) {
   size_t byte_count = 0;
   for (const proto::AttributeField& field : schema) {
     byte_count += kAttributeHeaderBytes + field.name().size() +
-                  (field.type() == proto::ATTRIBUTE_KEYWORD ? kMaxKeywordBytes
-                                                            : sizeof(uint64_t));
+                  GetMaxKeyBytes(field.type());
   }
   return std::min(byte_count, kMaxAttributeRecordBytes);
 }

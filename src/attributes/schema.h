@@ -16,8 +16,9 @@ namespace sivf {
 inline constexpr size_t kMaxAttributeCount = 64;
 
 // By proto::AttributeType.
-inline constexpr std::array<std::string_view, 6> kAttributeTypeNames = {
-    "keyword", "float", "integer", "bool", "float32", "timestamp"};
+inline constexpr std::array<std::string_view, 8> kAttributeTypeNames = {
+    "keyword", "float",     "integer",   "bool",
+    "float32", "timestamp", "keyword[]", "integer[]"};
 
 // Ordered by name, so that equal declarations compare equal.
 using AttributeSchema =
@@ -27,6 +28,12 @@ using AttributeSchema =
 // too many attributes.
 absl::Status DeclareAttribute(std::string_view name, std::string_view type_name,
                               AttributeSchema& schema);
+
+// Declares those of `added` that `schema` lacks. Returns AlreadyExists if it
+// has one with another type; `schema` is then unspecified. The message of an
+// error is a whole sentence.
+absl::Status ExtendSchema(const AttributeSchema& added,
+                          AttributeSchema& schema);
 
 absl::StatusOr<const proto::AttributeField*> FindAttributeField(
     const AttributeSchema& schema, std::string_view name);
@@ -40,6 +47,10 @@ AttributeValue MakeExactNumber(double number);
 // is invalid for an integer field, because it may be rounded.
 absl::StatusOr<std::string> ConvertToKey(const proto::AttributeField& field,
                                          const AttributeValue& value);
+
+// The same for a filter's operand, which for an array is one element.
+absl::StatusOr<std::string> ConvertOperandToKey(
+    const proto::AttributeField& field, const AttributeValue& value);
 
 // Orders the attributes of `record` by name and converts them to their declared
 // types. Its errors begin with ".NAME", which extends the path of the record.

@@ -3,7 +3,6 @@
 #include <boost/json/serialize.hpp>
 #include <limits>
 #include <memory>
-#include <utility>
 
 #include "base/quoted_text.h"
 #include "client/cluster_client.h"
@@ -34,7 +33,8 @@ void PrintOutcome(const CollectionArguments& arguments,
                                                     : message);
 }
 
-absl::Status CreateCollection(const CollectionArguments& arguments) {
+absl::StatusOr<json::object> ParseAttributeTypes(
+    const CollectionArguments& arguments) {
   json::object types;
   for (const std::string_view attribute : arguments.attributes) {
     const size_t separator = attribute.rfind('=');
@@ -48,8 +48,12 @@ absl::Status CreateCollection(const CollectionArguments& arguments) {
           QuoteText(attribute)));
     }
   }
+  return types;
+}
+
+absl::Status CreateCollection(const CollectionArguments& arguments) {
   json::object settings = arguments.settings;
-  settings["attributes"] = std::move(types);
+  SIVF_ASSIGN_OR_RETURN(settings["attributes"], ParseAttributeTypes(arguments));
   SIVF_ASSIGN_OR_RETURN(const std::string path,
                         MakeCollectionPath(arguments.name));
   AsioEventLoop loop;
@@ -63,6 +67,34 @@ absl::Status CreateCollection(const CollectionArguments& arguments) {
                                         loop.GetTime() + kCallTimeout)));
   PrintOutcome(arguments, response,
                absl::StrFormat("Collection %s is ready.", arguments.name));
+  return absl::OkStatus();
+}
+
+// Needs no session, since a declaration never changes.
+absl::Status AddAttributes(const CollectionArguments& arguments) {
+  json::object body;
+  SIVF_ASSIGN_OR_RETURN(body["attributes"], ParseAttributeTypes(arguments));
+  SIVF_ASSIGN_OR_RETURN(const std::string path,
+                        MakeCollectionPath(arguments.name));
+  SIVF_ASSIGN_OR_RETURN(
+      const json::value response,
+      CallCluster(arguments.client.endpoints,
+                  {"PATCH", path, json::serialize(body)}, kCallTimeout));
+  PrintOutcome(
+      arguments, response,
+      absl::StrFormat("Collection %s has the attributes %s.", arguments.name,
+                      json::serialize(GetField(response, "attributes"))));
+  return absl::OkStatus();
+}
+
+absl::Status OpenImport(const CollectionArguments& arguments) {
+  SIVF_ASSIGN_OR_RETURN(const std::string path,
+                        MakeCollectionPath(arguments.name));
+  SIVF_ASSIGN_OR_RETURN(
+      const json::value response,
+      CallCluster(arguments.client.endpoints, {"POST", path + "/imports", "{}"},
+                  kCallTimeout));
+  PrintOutcome(arguments, response, GetStringField(response, "job_id"));
   return absl::OkStatus();
 }
 
@@ -95,6 +127,16 @@ absl::Status ListCollections(const CollectionArguments& arguments) {
   return absl::OkStatus();
 }
 
+void AddAttributeOption(CLI::App& command, CollectionArguments& arguments) {
+  command
+      .add_option(
+          "--attribute", arguments.attributes,
+          "An attribute of type keyword, integer, float, float32, bool, "
+          "timestamp, keyword[] or integer[]; repeatable")
+      ->type_name("NAME=TYPE")
+      ->allow_extra_args(false);
+}
+
 // The server checks the values, and its messages name their limits.
 void AddSettingOptions(CLI::App& command, CollectionArguments& arguments) {
   const auto make_setter = [&](const char* field) {
@@ -110,12 +152,7 @@ void AddSettingOptions(CLI::App& command, CollectionArguments& arguments) {
   add_integer("--dimension", "dimension", "Components per vector")->required();
   command.add_option_function<std::string>("--metric", make_setter("metric"),
                                            "l2 (default), cosine or dot");
-  command
-      .add_option("--attribute", arguments.attributes,
-                  "An attribute of type keyword, integer, float, float32, bool "
-                  "or timestamp; repeatable")
-      ->type_name("NAME=TYPE")
-      ->allow_extra_args(false);
+  AddAttributeOption(command, arguments);
   add_integer("--replication-factor", "replication_factor",
               "Copies of each segment (default: 2)");
   add_integer("--list-count", "list_count",
@@ -131,8 +168,8 @@ void AddNameOption(CLI::App& command, CollectionArguments& arguments) {
 }  // namespace
 
 void AddCollectionCommand(CLI::App& app) {
-  CLI::App& group =
-      *app.add_subcommand("collection", "Create, list or delete collections");
+  CLI::App& group = *app.add_subcommand(
+      "collection", "Create, change, list or delete collections");
   group.require_subcommand(1);
   const auto add_command = [&](const char* name, const char* description,
                                auto action, auto... add_options) {
@@ -147,6 +184,10 @@ void AddCollectionCommand(CLI::App& app) {
   add_command("create",
               "Create a collection, unless it exists with equal settings",
               CreateCollection, AddNameOption, AddSettingOptions);
+  add_command("add-attributes", "Declare further attributes", AddAttributes,
+              AddNameOption, AddAttributeOption);
+  add_command("open-import", "Print a new job's ID for sivf-import --job",
+              OpenImport, AddNameOption);
   add_command("list", "Print the names of the collections", ListCollections);
   add_command("delete", "Delete a collection and all its rows",
               DeleteCollection, AddNameOption);

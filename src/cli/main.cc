@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/quoted_text.h"
+#include "cli/alias_command.h"
 #include "cli/backup_command.h"
 #include "cli/bench_command.h"
 #include "cli/collection_command.h"
@@ -22,6 +23,7 @@
 #include "cli/ready_command.h"
 #include "cli/recall_command.h"
 #include "cli/retrain_command.h"
+#include "cli/scan_command.h"
 #include "cli/search_command.h"
 #include "cli/serve_command.h"
 #include "cli/status_command.h"
@@ -106,8 +108,11 @@ int main(int argc, char** argv) {
   sivf::AddEtcdCommand(app);
   sivf::AddCredentialsCommand(app);
   sivf::AddCollectionCommand(app);
+  sivf::AddAliasCommand(app);
   sivf::AddImportCommand(app);
   sivf::AddSearchCommand(app);
+  sivf::AddCountCommand(app);
+  sivf::AddScanCommand(app);
   sivf::AddStatusCommand(app);
   sivf::AddJobsCommand(app);
   sivf::AddReadyCommand(app);

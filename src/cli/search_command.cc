@@ -1,7 +1,5 @@
 #include "cli/search_command.h"
 
-#include <boost/json/parse.hpp>
-#include <boost/json/parser.hpp>
 #include <boost/json/serialize.hpp>
 #include <chrono>
 #include <limits>
@@ -12,6 +10,7 @@
 #include "absl/strings/str_split.h"
 #include "base/bytes.h"
 #include "base/quoted_text.h"
+#include "cli/json_text.h"
 #include "cli/terminal.h"
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
@@ -44,6 +43,11 @@ struct SearchArguments {
   std::string precision = "quantized";
   std::optional<std::string> filter_text;
   bool includes_attributes = false;
+  std::vector<std::string> attribute_names;
+  std::optional<uint64_t> row_id;
+  std::optional<std::string> group_by;
+  std::optional<std::string> cursor_text;
+  std::optional<std::string> max_distance_text;
 };
 
 absl::StatusOr<Queries> ParseQuery(const std::string& text) {
@@ -62,6 +66,7 @@ absl::StatusOr<Queries> ParseQuery(const std::string& text) {
 }
 
 absl::StatusOr<Queries> ReadQueries(const SearchArguments& arguments) {
+  if (arguments.row_id.has_value()) return Queries();
   if (arguments.query_path.empty()) return ParseQuery(arguments.vector_text);
   SIVF_ASSIGN_OR_RETURN(const VectorFile file,
                         VectorFile::Open(arguments.query_path));
@@ -79,16 +84,6 @@ absl::StatusOr<Queries> ReadQueries(const SearchArguments& arguments) {
   return queries;
 }
 
-absl::StatusOr<json::value> ParseFilter(const std::string& text) {
-  json::parse_options options;
-  options.max_depth = 2 * (kMaxFilterDepth + 1);
-  json::error_code error;
-  json::value filter = json::parse(text, error, {}, options);
-  if (!error) return filter;
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "--filter is %s, expected JSON: %s", QuoteText(text), error.message()));
-}
-
 absl::StatusOr<std::string> EncodeRequest(const SearchArguments& arguments,
                                           const Queries& queries) {
   json::array vectors;
@@ -100,6 +95,8 @@ absl::StatusOr<std::string> EncodeRequest(const SearchArguments& arguments,
                        {"precision", arguments.precision}};
   if (arguments.row_count.has_value()) {
     body["vectors"] = vectors;
+  } else if (arguments.row_id.has_value()) {
+    body["id"] = *arguments.row_id;
   } else {
     body["vector"] = vectors.front();
   }
@@ -107,24 +104,17 @@ absl::StatusOr<std::string> EncodeRequest(const SearchArguments& arguments,
   if (arguments.probe_count) body["nprobe"] = *arguments.probe_count;
   if (arguments.timeout_ms) body["timeout_ms"] = *arguments.timeout_ms;
   if (arguments.includes_attributes) body["include_attributes"] = true;
+  if (const auto& names = arguments.attribute_names; !names.empty()) {
+    body["include_attributes"] = json::array(names.begin(), names.end());
+  }
+  if (arguments.group_by) body["group_by"] = *arguments.group_by;
   std::string text = json::serialize(body);
-  if (!arguments.filter_text.has_value()) return text;
-  SIVF_RETURN_IF_ERROR(ParseFilter(*arguments.filter_text).status());
-  // Sent as written, because Boost.JSON does not round numbers correctly.
-  return text.insert(text.size() - 1, R"(,"filter":)" + *arguments.filter_text);
-}
-
-// Removes and returns the next hit's attributes from `body`, a response's text.
-// Boost.JSON would misround their numbers, and print 19.46 as 1.946E1.
-std::string_view ConsumeAttributes(std::string_view& body) {
-  constexpr std::string_view kKey = R"("attributes":)";
-  const size_t key_offset = body.find(kKey);
-  if (key_offset == std::string_view::npos) return {};
-  body.remove_prefix(key_offset + kKey.size());
-  json::parser parser;
-  json::error_code error;
-  const std::string_view text = body.substr(0, parser.write_some(body, error));
-  body.remove_prefix(text.size());
+  SIVF_RETURN_IF_ERROR(
+      AddJsonMember("--filter", "filter", arguments.filter_text, text));
+  SIVF_RETURN_IF_ERROR(AddJsonMember("--search-after", "search_after",
+                                     arguments.cursor_text, text));
+  SIVF_RETURN_IF_ERROR(AddJsonMember("--max-distance", "max_distance",
+                                     arguments.max_distance_text, text));
   return text;
 }
 
@@ -196,6 +186,9 @@ void AddQueryOptions(CLI::App& command, SearchArguments& arguments) {
   source.require_option(1);
   source.add_option("--vector", arguments.vector_text,
                     "Components, separated by commas or spaces");
+  AddIntegerOption(source, "--id", arguments.row_id, 0,
+                   std::numeric_limits<uint64_t>::max(),
+                   "ID of a stored row, which is then no hit");
   CLI::Option* file = source
                           .add_option("--file", arguments.query_path,
                                       "Vector file in any format of import")
@@ -235,6 +228,19 @@ void AddSearchCommand(CLI::App& app) {
                      R"(Filter in JSON, such as {"field": "price", "lt": 20})");
   command.add_flag("--include-attributes", arguments->includes_attributes,
                    "Print the attributes of each hit");
+  command
+      .add_option("--attribute", arguments->attribute_names,
+                  "Print this attribute of each hit; repeatable")
+      ->type_name("NAME")
+      ->allow_extra_args(false);
+  command.add_option(
+      "--group-by", arguments->group_by,
+      "Return only the best hit of each value of this attribute");
+  command.add_option(
+      "--search-after", arguments->cursor_text,
+      R"(The last hit of a page: {"distance": 0.25, "id": "7"})");
+  command.add_option("--max-distance", arguments->max_distance_text,
+                     "Omit farther hits");
   SetCommandAction(command, [arguments] { return RunSearch(*arguments); });
 }
 

@@ -24,7 +24,8 @@ Task<absl::StatusOr<boost::json::value>> CreateCollectionOnce(
     boost::json::object settings, MonotonicTime deadline,
     CallOptions options = {});
 
-// Drops the collection at `collection_path`, and none that is created later.
+// Drops the collection or alias at `collection_path`, and none that is created
+// later.
 Task<absl::Status> DropCollectionOnce(ClusterClient& client,
                                       std::string collection_path,
                                       MonotonicTime deadline);

@@ -42,18 +42,28 @@ absl::StatusOr<std::vector<std::string>> ParseLine(std::string_view line,
 
 }  // namespace
 
-absl::StatusOr<std::vector<std::string>> ParseApiKeys(std::string_view text,
-                                                      KeyLayout layout) {
+absl::StatusOr<std::vector<std::vector<std::string>>> SplitKeyLines(
+    std::string_view text, KeyLayout layout) {
   const std::vector<std::string> lines =
       absl::StrSplit(absl::StrReplaceAll(std::string(text), {{"\r\n", "\n"}}),
                      absl::ByAnyChar("\r\n"));
-  std::vector<std::string> keys;
+  std::vector<std::vector<std::string>> words_by_line;
   for (size_t i = 0; i < lines.size(); ++i) {
     const auto line_keys = ParseLine(lines[i], layout);
     if (!line_keys.ok()) {
       return AddContext(line_keys.status(), absl::StrFormat("line %d", i + 1));
     }
-    keys.insert(keys.end(), line_keys->begin(), line_keys->end());
+    words_by_line.push_back(*line_keys);
+  }
+  return words_by_line;
+}
+
+absl::StatusOr<std::vector<std::string>> ParseApiKeys(std::string_view text,
+                                                      KeyLayout layout) {
+  SIVF_ASSIGN_OR_RETURN(const auto lines, SplitKeyLines(text, layout));
+  std::vector<std::string> keys;
+  for (const std::vector<std::string>& words : lines) {
+    keys.insert(keys.end(), words.begin(), words.end());
   }
   return keys;
 }

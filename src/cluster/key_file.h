@@ -23,6 +23,10 @@ enum class KeyLayout : bool {
 absl::StatusOr<std::vector<std::string>> ParseApiKeys(std::string_view text,
                                                       KeyLayout layout);
 
+// The same, with the words of each line.
+absl::StatusOr<std::vector<std::vector<std::string>>> SplitKeyLines(
+    std::string_view text, KeyLayout layout);
+
 // Returns the keys in the file at `path`, or InvalidArgument if it has none.
 absl::StatusOr<std::vector<std::string>> ReadKeyFile(const Path& path);
 

@@ -16,6 +16,7 @@
 #include "coordinator/fanout/fanout_driver.h"
 #include "coordinator/recall/recall_sampler.h"
 #include "coordinator/search/search_batcher.h"
+#include "coordinator/selection/selecting_searcher.h"
 #include "metadata/collection_registry.h"
 #include "metadata/model_source.h"
 #include "metadata/snapshot_row_source.h"
@@ -53,7 +54,7 @@ struct CoordinatorOptions {
 
 // Implements the public API on any node. Holds no state that another node
 // lacks. The methods are defined by topic, in
-// coordinator_{collections,incarnations,rows,jobs,backups,operations}.cc.
+// coordinator_{collections,incarnations,aliases,rows,jobs,backups,operations}.cc.
 class Coordinator final : public Service {
  public:
   // Returns OK if the node has loaded its files of the collection.
@@ -86,6 +87,14 @@ class Coordinator final : public Service {
   Task<absl::Status> CheckRestartSafety() override;
   CoordinatorMetrics GetMetrics() override;
 
+  Result<std::string> OpenAliasSession(std::string alias) override;
+  Result<AliasDescription> SetAlias(
+      AliasDescription alias, std::optional<std::string> session_id) override;
+  Result<AliasDescription> GetAlias(std::string alias) override;
+  Task<absl::Status> DeleteAlias(
+      std::string alias, std::optional<std::string> session_id) override;
+  Result<std::vector<AliasDescription>> ListAliases() override;
+
   Result<std::string> CreateSession(std::string name) override;
   Result<LogIndex> UpsertRows(std::string name, std::vector<RowId> ids,
                               RequestVectors vectors,
@@ -93,6 +102,9 @@ class Coordinator final : public Service {
   Result<LogIndex> DeleteRows(std::string name, std::vector<RowId> ids,
                               std::optional<WriteIdentity> identity) override;
   Result<RowBatch> GetRows(std::string name, std::vector<RowId> ids) override;
+  Result<RowCount> CountRows(std::string name,
+                             std::optional<FilterExpression> filter) override;
+  Result<ScanPage> ScanRows(std::string name, ScanRequest request) override;
   Result<std::vector<SearchResult>> Search(std::string name,
                                            SearchRequest request) override;
 
@@ -149,23 +161,78 @@ class Coordinator final : public Service {
   // Yields `call(collection)`, a Task<absl::StatusOr<T>>, for one incarnation
   // of `name`. Since this node's catalog may lag, it resolves `name` again if
   // the call fails on a deleted collection and CheckRebinding permits that.
+  // It also repeats a call that was invalid for an outdated schema. Before each
+  // call, it sets `alias_version` as FollowAlias does, or else clears it.
   template <typename Call>
   std::invoke_result_t<Call, const CollectionPointer&> CallWithCollection(
       const std::string& name, MonotonicTime deadline, Call call,
-      CallKind kind = CallKind::kRead) {
+      CallKind kind = CallKind::kRead,
+      proto::AliasVersion* alias_version = nullptr) {
     const MonotonicTime start_time = context_.loop.GetTime();
     while (true) {
-      SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
+      SIVF_CO_ASSIGN_OR_RETURN(CollectionPointer collection,
                                co_await registry_.ResolveName(name, deadline));
+      if (alias_version != nullptr) alias_version->Clear();
+      const bool is_alias = collection->IsAlias();
+      if (is_alias) {
+        SIVF_CO_ASSIGN_OR_RETURN(
+            collection, co_await FollowAlias(name, deadline, alias_version));
+      }
+      const int attribute_count = CountAttributes(*collection);
       auto result = co_await call(collection);
-      if (result.ok() ||
-          !co_await IsDeleted(*collection, result.status(), deadline)) {
+      if (result.ok()) co_return result;
+      if (co_await IsDeleted(*collection, result.status(), deadline)) {
+        // The former collection of an alias may be dropped during a read.
+        if (is_alias && kind == CallKind::kRead) continue;
+        SIVF_CO_RETURN_IF_ERROR(
+            CheckRebinding(*collection, kind, start_time, result.status()));
+      } else if (!absl::IsInvalidArgument(result.status()) ||
+                 CountAttributes(*collection) == attribute_count) {
         co_return result;
       }
-      SIVF_CO_RETURN_IF_ERROR(
-          CheckRebinding(*collection, kind, start_time, result.status()));
     }
   }
+
+  static int CountAttributes(const Collection& collection) {
+    return collection.GetLatestSnapshot()
+        .manifest->settings()
+        .attributes_size();
+  }
+
+  // Yields the collection that has `name`, or that the alias `name` names after
+  // every acknowledged change. In the latter case, sets `alias_version` unless
+  // it is null.
+  Result<CollectionPointer> FollowAlias(
+      const std::string& name, MonotonicTime deadline,
+      proto::AliasVersion* alias_version = nullptr);
+
+  // Yields a fresh snapshot of the alias's log, or NotFound if `alias` is none.
+  Result<Snapshot> ReadAlias(const std::string& alias, MonotonicTime deadline);
+
+  // Takes an `alias_version` that CallWithCollection has set or cleared.
+  static void SetAliasVersion(const proto::AliasVersion& alias_version,
+                              proto::Command& command);
+
+  // Returns the collection of a write's session, if the write has reached
+  // another `collection` through an alias.
+  static std::optional<CollectionId> FindFormerCollectionId(
+      const Collection& collection, const proto::AliasVersion& alias_version,
+      const std::optional<WriteIdentity>& identity);
+
+  // Answers such a write from the log of its session: yields what
+  // ProposeInSession does if the write was applied there, and otherwise
+  // AlreadyExists, after which no copy of it can be applied.
+  Result<LogIndex> AnswerFormerSession(CollectionId former_id,
+                                       proto::Command command,
+                                       WriteIdentity identity,
+                                       proto::AliasVersion alias_version,
+                                       MonotonicTime deadline);
+
+  // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
+  Result<LogIndex> WriteRows(const std::string& name, proto::Command command,
+                             const RequestVectors& vectors,
+                             const std::optional<WriteIdentity>& identity,
+                             MonotonicTime deadline);
 
   // Returns OK if a call that failed with `error` on the `deleted` collection
   // has had no effect and may have been sent after the drop. Otherwise the call
@@ -200,6 +267,14 @@ class Coordinator final : public Service {
   Result<CollectionDescription> AddCollection(
       std::string name, proto::CollectionSettings settings,
       std::optional<uint64_t> creation_id, std::string restore_token = "");
+
+  // The steps of AddCollection. The first yields the entry that has `name`, and
+  // sets whether the name was free before.
+  Result<proto::CatalogEntry> AddCatalogEntry(
+      const std::string& name, const proto::CollectionSettings& settings,
+      std::optional<uint64_t> creation_id, const std::string& restore_token,
+      MonotonicTime deadline, bool& is_new);
+  Task<> WaitForNewLog(CollectionId collection_id, MonotonicTime deadline);
 
   Result<JobReference> ResolveJob(const std::string& job_id,
                                   MonotonicTime deadline);
@@ -249,6 +324,8 @@ class Coordinator final : public Service {
   const SearchContext search_context_;
   SearchBatcher batcher_;
   RecallSampler recall_sampler_;
+  SelectingSearcher selecting_searcher_{
+      search_context_, batcher_, recall_sampler_, tail_passes_, get_budget_};
   bool is_measuring_recall_ = false;
   bool is_checking_etcd_ = false;
   uint64_t etcd_check_count_ = 0;  // The finished calls of CheckEtcdAndLogs.

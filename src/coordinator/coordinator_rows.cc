@@ -90,10 +90,7 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
           "session_id is not a session of collection '%s'; open a new session",
           collection.GetName()));
     }
-    command.mutable_write_rows()->set_session_id(session->index);
-    command.mutable_write_rows()->set_sequence_number(
-        identity->sequence_number);
-    command.mutable_write_rows()->set_nonce(identity->nonce);
+    SetWriteIdentity(session->index, *identity, *command.mutable_write_rows());
   }
   if (!vectors.values.empty()) {
     SIVF_CO_RETURN_IF_ERROR(
@@ -130,8 +127,9 @@ Service::Result<T> RunWithinBudget(const MemoryBudget& budget,
   co_return co_await task;
 }
 
-uint64_t GetMaxRowBytes(const proto::CollectionSettings& settings) {
-  return (settings.dimension() * sizeof(float)) +
+uint64_t GetMaxRowBytes(const proto::CollectionSettings& settings,
+                        bool includes_vectors = true) {
+  return (includes_vectors ? settings.dimension() * sizeof(float) : 0) +
          GetMaxAttributeRecordBytes(settings.attributes());
 }
 
@@ -188,8 +186,45 @@ Service::Result<SearchOptions> AddFilterByDeadline(
   co_return co_await result.WaitUntil(deadline, timeout_error);
 }
 
+std::shared_ptr<const FilterExpression> TakeFilter(
+    std::optional<FilterExpression>& filter) {
+  if (!filter.has_value()) return nullptr;
+  return std::make_shared<FilterExpression>(
+      *std::exchange(filter, std::nullopt));
+}
+
+// Yields `read(scope, compiled_filter)` on a fresh snapshot. The second
+// argument is empty if `filter` is null.
+template <typename Read>
+std::invoke_result_t<Read, const ReadScope&, const std::string&>
+ReadMatchingRows(const NodeContext& context, FanoutDriver& fanout,
+                 Collection& collection,
+                 std::shared_ptr<const FilterExpression> filter,
+                 MonotonicTime deadline, Read read) {
+  SearchOptions options;
+  if (filter != nullptr) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        options, co_await AddFilterByDeadline(
+                     context, options, collection.GetLatestSnapshot().manifest,
+                     collection.GetLatestSnapshot().tail, filter, deadline));
+  }
+  co_return co_await ReadFreshSnapshot(
+      fanout, collection, deadline, [&](const ReadScope& scope) {
+        return read(scope, options.compiled_filter);
+      });
+}
+
+// Returns a bound on the memory of a page and of the workers' lists of IDs.
+uint64_t GetMaxScanBytes(const Collection& collection, const ClusterView& view,
+                         const ScanRequest& request) {
+  return request.limit *
+         (GetMaxRowBytes(GetSettings(collection), request.includes_vectors) +
+          (view.members.size() * sizeof(RowId)));
+}
+
 Task<SearchBatcher::Results> CheckAndSearch(
     const NodeContext& context, SearchBatcher& batcher, RecallSampler& sampler,
+    SelectingSearcher& selecting_searcher,
     std::shared_ptr<Collection> collection, const SearchRequest& request,
     const std::shared_ptr<const FilterExpression>& filter,
     MonotonicTime deadline) {
@@ -202,6 +237,10 @@ Task<SearchBatcher::Results> CheckAndSearch(
         options, co_await AddFilterByDeadline(
                      context, options, collection->GetLatestSnapshot().manifest,
                      collection->GetLatestSnapshot().tail, filter, deadline));
+  }
+  if (request.hit_options != HitOptions()) {
+    co_return co_await selecting_searcher.Search(collection, queries, options,
+                                                 request.hit_options, deadline);
   }
   SearchBatcher::Results results = co_await batcher.Search(
       collection, queries, options, deadline, request.has_successor);
@@ -218,6 +257,36 @@ Service::Result<std::string> Coordinator::CreateSession(std::string name) {
   return CreateEntryHandle(std::move(name), std::move(command));
 }
 
+Service::Result<LogIndex> Coordinator::WriteRows(
+    const std::string& name, proto::Command command,
+    const RequestVectors& vectors, const std::optional<WriteIdentity>& identity,
+    MonotonicTime deadline) {
+  proto::AliasVersion alias_version;
+  const auto propose = [&](const CollectionPointer& collection) {
+    if (identity.has_value()) {
+      if (const auto former_id =
+              FindFormerCollectionId(*collection, alias_version, identity)) {
+        // The rows suit the alias's collection, and are never applied.
+        proto::Command empty_write;
+        empty_write.mutable_write_rows();
+        return AnswerFormerSession(*former_id, empty_write, *identity,
+                                   alias_version, deadline);
+      }
+      SetAliasVersion(alias_version, command);
+    }
+    Result<LogIndex> write = ProposeWrite(context_, tail_budget_, *collection,
+                                          command, vectors, identity, deadline);
+    return ConfirmRefusal(
+        *collection, deadline,
+        vectors.values.empty()
+            ? std::move(write)
+            : RunWithinBudget(upsert_budget_, CountUpsertBytes(vectors),
+                              std::move(write)));
+  };
+  co_return co_await CallWithCollection(name, deadline, propose,
+                                        CallKind::kWrite, &alias_version);
+}
+
 Service::Result<LogIndex> Coordinator::UpsertRows(
     std::string name, std::vector<RowId> ids, RequestVectors vectors,
     std::optional<WriteIdentity> identity) {
@@ -226,17 +295,8 @@ Service::Result<LogIndex> Coordinator::UpsertRows(
   proto::Command command;
   command.mutable_write_rows()->mutable_upsert_ids()->Add(ids.begin(),
                                                           ids.end());
-  auto result = co_await CallWithCollection(
-      name, deadline,
-      [&](const CollectionPointer& collection) {
-        return ConfirmRefusal(
-            *collection, deadline,
-            RunWithinBudget(
-                upsert_budget_, CountUpsertBytes(vectors),
-                ProposeWrite(context_, tail_budget_, *collection, command,
-                             vectors, identity, deadline)));
-      },
-      CallKind::kWrite);
+  auto result =
+      co_await WriteRows(name, std::move(command), vectors, identity, deadline);
   const Duration elapsed = context_.loop.GetTime() - start_time;
   metrics_.upserts.Record(result.status(), ids.size(), elapsed);
   metrics_.collection_latencies.Record(name, "upsert", result.status(),
@@ -253,15 +313,8 @@ Service::Result<LogIndex> Coordinator::DeleteRows(
   command.mutable_write_rows()->mutable_delete_ids()->Add(ids.begin(),
                                                           ids.end());
   const RequestVectors no_vectors;
-  auto result = co_await CallWithCollection(
-      name, deadline,
-      [&](const CollectionPointer& collection) {
-        return ConfirmRefusal(
-            *collection, deadline,
-            ProposeWrite(context_, tail_budget_, *collection, command,
-                         no_vectors, identity, deadline));
-      },
-      CallKind::kWrite);
+  auto result = co_await WriteRows(name, std::move(command), no_vectors,
+                                   identity, deadline);
   const Duration elapsed = context_.loop.GetTime() - start_time;
   metrics_.deletes.Record(result.status(), ids.size(), elapsed);
   metrics_.collection_latencies.Record(name, "delete", result.status(),
@@ -288,24 +341,66 @@ Service::Result<RowBatch> Coordinator::GetRows(std::string name,
   co_return result;
 }
 
-Service::Result<std::vector<SearchResult>> Coordinator::Search(
-    std::string name, SearchRequest request) {
-  const MonotonicTime deadline = request.GetDeadline();
-  std::shared_ptr<const FilterExpression> filter;
-  if (request.filter.has_value()) {
-    filter = std::make_shared<FilterExpression>(
-        *std::exchange(request.filter, std::nullopt));
-  }
+Service::Result<RowCount> Coordinator::CountRows(
+    std::string name, std::optional<FilterExpression> filter) {
+  const MonotonicTime start_time = context_.loop.GetTime();
+  const MonotonicTime deadline = start_time + kRequestTimeout;
+  const auto shared_filter = TakeFilter(filter);
+  const auto count = [&](const ReadScope& scope, const std::string& compiled) {
+    return CountSnapshotRows(search_context_, tail_passes_, scope, compiled);
+  };
+  auto result = co_await CallWithCollection(
+      name, deadline, [&](const CollectionPointer& collection) {
+        return ConfirmRefusal(*collection, deadline,
+                              ReadMatchingRows(context_, fanout_, *collection,
+                                               shared_filter, deadline, count));
+      });
+  metrics_.collection_latencies.Record(name, "count", result.status(),
+                                       context_.loop.GetTime() - start_time);
+  co_return result;
+}
+
+Service::Result<ScanPage> Coordinator::ScanRows(std::string name,
+                                                ScanRequest request) {
+  const MonotonicTime start_time = context_.loop.GetTime();
+  const MonotonicTime deadline = start_time + kRequestTimeout;
+  const auto filter = TakeFilter(request.filter);
+  const auto scan = [&](const ReadScope& scope, const std::string& compiled) {
+    return ScanSnapshotRows(search_context_, tail_passes_, scope, compiled,
+                            request);
+  };
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
         return ConfirmRefusal(
             *collection, deadline,
-            CheckAndSearch(context_, batcher_, recall_sampler_, collection,
-                           request, filter, deadline));
+            RunWithinBudget(
+                get_budget_,
+                GetMaxScanBytes(*collection, *directory_.GetView(), request),
+                ReadMatchingRows(context_, fanout_, *collection, filter,
+                                 deadline, scan)));
+      });
+  metrics_.collection_latencies.Record(name, "scan", result.status(),
+                                       context_.loop.GetTime() - start_time);
+  co_return result;
+}
+
+Service::Result<std::vector<SearchResult>> Coordinator::Search(
+    std::string name, SearchRequest request) {
+  const MonotonicTime deadline = request.GetDeadline();
+  const auto filter = TakeFilter(request.filter);
+  auto result = co_await CallWithCollection(
+      name, deadline, [&](const CollectionPointer& collection) {
+        return ConfirmRefusal(
+            *collection, deadline,
+            CheckAndSearch(context_, batcher_, recall_sampler_,
+                           selecting_searcher_, collection, request, filter,
+                           deadline));
       });
   const Duration elapsed = context_.loop.GetTime() - request.arrival_time;
-  metrics_.searches.Record(result.status(), request.queries.sizes.size(),
-                           elapsed);
+  metrics_.searches.Record(
+      result.status(),
+      request.hit_options.row_id.has_value() ? 1 : request.queries.sizes.size(),
+      elapsed);
   metrics_.collection_latencies.Record(name, "search", result.status(),
                                        elapsed);
   co_return result;

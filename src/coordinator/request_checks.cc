@@ -70,6 +70,13 @@ std::string EntryHandle::Format() const {
   return absl::StrFormat("%016x-%d", collection_id, index);
 }
 
+void SetWriteIdentity(LogIndex session_index, const WriteIdentity& identity,
+                      proto::WriteRows& write) {
+  write.set_session_id(session_index);
+  write.set_sequence_number(identity.sequence_number);
+  write.set_nonce(identity.nonce);
+}
+
 absl::Status CheckVectors(const proto::CollectionSettings& settings,
                           const RequestVectors& vectors) {
   const MatrixView matrix{vectors.values, settings.dimension()};

@@ -11,6 +11,7 @@
 #include "cluster/cluster_directory.h"
 #include "service/service.h"
 #include "sivf/cluster.pb.h"
+#include "sivf/command.pb.h"
 
 namespace sivf {
 
@@ -24,6 +25,9 @@ struct EntryHandle {
   CollectionId collection_id = 0;
   LogIndex index = 0;
 };
+
+void SetWriteIdentity(LogIndex session_index, const WriteIdentity& identity,
+                      proto::WriteRows& write);
 
 // Returns InvalidArgument, naming the vector, if one does not suit `settings`.
 absl::Status CheckVectors(const proto::CollectionSettings& settings,

@@ -1,6 +1,7 @@
 #include "coordinator/snapshot_reads.h"
 
 #include <algorithm>
+#include <limits>
 #include <map>
 #include <span>
 #include <string_view>
@@ -9,7 +10,9 @@
 #include "absl/container/flat_hash_map.h"
 #include "base/async.h"
 #include "base/bytes.h"
+#include "base/lowest_ids.h"
 #include "metadata/manifest.h"
+#include "rpc/rpc.h"
 
 namespace sivf {
 namespace {
@@ -45,14 +48,74 @@ absl::Status MakeMalformedResponseError() {
   return absl::UnavailableError("a worker's response is malformed");
 }
 
+// Calls `visit` on the executor for the live tail rows from `min_id` that
+// match.
+Task<absl::Status> VisitTailMatches(TailPassQueue& tail_passes,
+                                    const ReadScope& scope,
+                                    const std::string& filter_bytes,
+                                    RowId min_id,
+                                    absl::FunctionRef<void(RowId)> visit) {
+  const TailSnapshot& tail = scope.snapshot.tail;
+  absl::StatusOr<proto::Filter> filter = proto::Filter();
+  const auto read_tail = [&] {
+    filter = ParseMessage<proto::Filter>(filter_bytes);
+    if (!filter.ok()) return;
+    tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
+                                     std::span<const float> /*vector*/,
+                                     std::string_view record) {
+      if (id >= min_id &&
+          (filter_bytes.empty() || MatchesFilter(*filter, record))) {
+        visit(id);
+      }
+    });
+  };
+  SIVF_CO_RETURN_IF_ERROR(co_await tail_passes.RunPass(
+      scope.snapshot.collection_id, tail.GetStoredRowCount(), scope.deadline,
+      read_tail));
+  co_return filter.status();
+}
+
+// Yields the `limit` lowest IDs from `min_id` of the live rows that match.
+Task<absl::StatusOr<std::vector<RowId>>> ListRowIds(
+    const SearchContext& context, TailPassQueue& tail_passes,
+    const ReadScope& scope, const std::string& filter, RowId min_id,
+    uint32_t limit) {
+  LowestIds lowest(limit);
+  const auto offer_id = [&](RowId id) { lowest.OfferId(id); };
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await VisitTailMatches(tail_passes, scope, filter, min_id, offer_id));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto requests,
+      co_await ReadAllSegments(
+          context.fanout, scope,
+          [&](const proto::SegmentInfo* segment) {
+            return segment->max_row_id() >= min_id &&
+                   lowest.CanAccept(segment->min_row_id());
+          },
+          [&](const ReadTargets&, proto::ReadSegmentsRequest& request) {
+            proto::ListRowIds& listing = *request.mutable_list_ids();
+            if (!filter.empty()) listing.set_filter(filter);
+            listing.set_min_id(min_id);
+            listing.set_limit(limit);
+          }));
+  co_return co_await RunOn(context.loop, context.executor, [&] {
+    for (const SegmentReadOutcome::Request& request : requests) {
+      std::ranges::for_each(request.response->rows().ids(), offer_id);
+    }
+    return lowest.TakeSortedIds();
+  });
+}
+
 }  // namespace
 
 Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
                                           TailPassQueue& tail_passes,
                                           const ReadScope& scope,
-                                          const std::vector<RowId>& ids) {
+                                          const std::vector<RowId>& ids,
+                                          bool includes_vectors) {
   struct RowBytes {
-    std::string_view vector;  // Empty while the row is not found.
+    bool is_found = false;
+    std::string_view vector;
     std::string_view attribute_record;
   };
   absl::flat_hash_map<RowId, RowBytes> requested_rows;
@@ -64,10 +127,11 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
             std::string_view attribute_record) {
           const auto found = requested_rows.find(id);
           if (found == requested_rows.end()) return;
-          found->second = {ViewAsBytes(vector), attribute_record};
+          found->second = {true, includes_vectors ? ViewAsBytes(vector) : "",
+                           attribute_record};
         });
     for (const auto& [id, row] : requested_rows) {
-      if (row.vector.empty()) segment_row_ids.push_back(id);
+      if (!row.is_found) segment_row_ids.push_back(id);
     }
     std::ranges::sort(segment_row_ids);
   };
@@ -89,9 +153,11 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
           [&](const ReadTargets&, proto::ReadSegmentsRequest& request) {
             request.mutable_look_up()->mutable_ids()->Add(
                 segment_row_ids.begin(), segment_row_ids.end());
+            request.mutable_look_up()->set_omits_vectors(!includes_vectors);
           }));
   RowBatch found_rows{manifest.settings().dimension()};
-  const size_t row_bytes = found_rows.dimension * sizeof(float);
+  const size_t row_bytes =
+      includes_vectors ? found_rows.dimension * sizeof(float) : 0;
   for (const SegmentReadOutcome::Request& request : requests) {
     const proto::Rows& rows = request.response->rows();
     const std::string_view bytes = rows.vectors();
@@ -100,19 +166,69 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
     }
     for (int i = 0; i < rows.ids_size(); ++i) {
       requested_rows[rows.ids(i)] = {
-          bytes.substr(i * row_bytes, row_bytes),
+          true, bytes.substr(i * row_bytes, row_bytes),
           GetAttributeRecord(rows.attribute_records(), i)};
     }
   }
   co_await RunOn(context.loop, context.executor, [&] {
     for (const RowId id : ids) {
       const RowBytes& row = requested_rows[id];
-      if (row.vector.empty()) continue;
+      if (!row.is_found) continue;
       found_rows.AppendRow(id, CopyFromBytes<float>(row.vector),
                            row.attribute_record);
     }
   });
   co_return found_rows;
+}
+
+Task<absl::StatusOr<RowCount>> CountSnapshotRows(const SearchContext& context,
+                                                 TailPassQueue& tail_passes,
+                                                 const ReadScope& scope,
+                                                 const std::string& filter) {
+  RowCount count{.snapshot_version = scope.snapshot.index};
+  if (filter.empty()) {
+    SIVF_CO_ASSIGN_OR_RETURN(const CollectionDescription description,
+                             co_await DescribeSnapshot(context, scope));
+    count.row_count = description.row_count;
+    co_return count;
+  }
+  const auto count_row = [&](RowId /*id*/) { ++count.row_count; };
+  SIVF_CO_RETURN_IF_ERROR(co_await VisitTailMatches(tail_passes, scope, filter,
+                                                    /*min_id=*/0, count_row));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto requests,
+      co_await ReadAllSegments(
+          context.fanout, scope, [](const proto::SegmentInfo*) { return true; },
+          [&](const ReadTargets&, proto::ReadSegmentsRequest& request) {
+            request.mutable_count_matches()->set_filter(filter);
+          }));
+  for (const SegmentReadOutcome::Request& request : requests) {
+    count.row_count += request.response->match_count();
+  }
+  co_return count;
+}
+
+Task<absl::StatusOr<ScanPage>> ScanSnapshotRows(const SearchContext& context,
+                                                TailPassQueue& tail_passes,
+                                                const ReadScope& scope,
+                                                const std::string& filter,
+                                                const ScanRequest& request) {
+  ScanPage page{.snapshot_version = scope.snapshot.index};
+  if (request.after_id == std::numeric_limits<RowId>::max()) co_return page;
+  const RowId min_id = request.after_id.has_value() ? *request.after_id + 1 : 0;
+  // The extra ID tells whether this is the last page.
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::vector<RowId> ids,
+      co_await ListRowIds(context, tail_passes, scope, filter, min_id,
+                          request.limit + 1));
+  if (ids.size() > request.limit) {
+    ids.pop_back();
+    page.next_after_id = ids.back();
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(page.rows,
+                           co_await LookUpRows(context, tail_passes, scope, ids,
+                                               request.includes_vectors));
+  co_return page;
 }
 
 Task<absl::StatusOr<CollectionDescription>> DescribeSnapshot(

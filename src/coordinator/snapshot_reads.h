@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "base/status.h"
@@ -16,7 +17,23 @@ namespace sivf {
 Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
                                           TailPassQueue& tail_passes,
                                           const ReadScope& scope,
-                                          const std::vector<RowId>& ids);
+                                          const std::vector<RowId>& ids,
+                                          bool includes_vectors = true);
+
+// These two take a serialized proto::Filter, which is empty for all rows.
+
+Task<absl::StatusOr<RowCount>> CountSnapshotRows(const SearchContext& context,
+                                                 TailPassQueue& tail_passes,
+                                                 const ReadScope& scope,
+                                                 const std::string& filter);
+
+// Ignores `request.filter`. Each worker sends at most one page of IDs, and only
+// the rows of the final page are read.
+Task<absl::StatusOr<ScanPage>> ScanSnapshotRows(const SearchContext& context,
+                                                TailPassQueue& tail_passes,
+                                                const ReadScope& scope,
+                                                const std::string& filter,
+                                                const ScanRequest& request);
 
 // Yields all fields but `name` and `log_node_ids`.
 Task<absl::StatusOr<CollectionDescription>> DescribeSnapshot(

@@ -45,6 +45,11 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   // Returns the latest state that this node has applied, which may be stale.
   const Snapshot& GetLatestSnapshot() const;
 
+  // See CollectionSettings.alias_target. The result never changes.
+  bool IsAlias() const {
+    return !GetLatestSnapshot().manifest->settings().alias_target().empty();
+  }
+
   // Returns the snapshot that was the latest `age` ago, or else the first one
   // that has the latest segments.
   const Snapshot& GetRecentSnapshot(Duration age) const;

@@ -169,7 +169,7 @@ Task<absl::Status> CollectionRegistry::RefreshCatalog(MonotonicTime deadline) {
 
 Task<absl::Status> CollectionRegistry::DropByName(
     std::string name, std::optional<CollectionId> expected_id,
-    MonotonicTime deadline) {
+    MonotonicTime deadline, bool is_alias) {
   Catalog& catalog = directory_.GetCatalog();
   // Refuses before the log drops the collection if etcd or the nodes cannot
   // record it.
@@ -180,6 +180,16 @@ Task<absl::Status> CollectionRegistry::DropByName(
     SIVF_CO_RETURN_IF_ERROR(co_await catalog.ConfirmCompleteness(deadline));
   }
   auto collection = co_await ResolveName(name, deadline);
+  if (collection.ok() && (*collection)->IsAlias() != is_alias) {
+    if (!is_alias) {
+      co_return absl::InvalidArgumentError(absl::StrFormat(
+          "'%s' is an alias; drop a collection by its own name, or delete the "
+          "alias with DELETE /v1/aliases/%s",
+          name, name));
+    }
+    collection = absl::NotFoundError(
+        absl::StrFormat("'%s' is a collection, not an alias", name));
+  }
   if (collection.ok() && expected_id.has_value() &&
       *expected_id != (*collection)->GetId()) {
     collection = absl::NotFoundError(absl::StrFormat(

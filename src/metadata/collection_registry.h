@@ -68,9 +68,11 @@ class CollectionRegistry {
 
   // Drops the collection called `name`. Yields NotFound if there is none, or if
   // its ID differs from `expected_id`, once the earlier drops are durable.
+  // Likewise if `is_alias` is set and `name` is no alias, and yields
+  // InvalidArgument in the opposite case.
   Task<absl::Status> DropByName(std::string name,
                                 std::optional<CollectionId> expected_id,
-                                MonotonicTime deadline);
+                                MonotonicTime deadline, bool is_alias = false);
 
   // Returns when this process opened a collection that was absent from its
   // first view, or else nullopt.

@@ -5,9 +5,10 @@
 #include <utility>
 #include <vector>
 
-#include "attributes/record.h"
+#include "attributes/schema.h"
 #include "base/bytes.h"
 #include "log/replicated_log.h"
+#include "metadata/alias_fences.h"
 #include "metadata/import_edits.h"
 #include "metadata/job_edits.h"
 #include "metadata/manifest.h"
@@ -56,6 +57,10 @@ absl::Status UpdateSettings(const proto::UpdateSettings& update,
   if (update.has_auto_compaction()) {
     settings.set_auto_compaction(update.auto_compaction());
   }
+  SIVF_RETURN_IF_ERROR(
+      ExtendSchema(update.added_attributes(), *settings.mutable_attributes()));
+  if (update.has_alias_target())
+    settings.set_alias_target(update.alias_target());
   if (update.has_layout()) settings.set_layout(update.layout());
   if (update.has_target_recall()) {
     SIVF_RETURN_IF_ERROR(
@@ -105,7 +110,7 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
         "controller_token is %d, expected %d", command.controller_token(),
         manifest_->controller_token()));
   }
-  if (command.has_write_rows()) return WriteRows(command.write_rows());
+  if (command.has_write_rows()) return WriteRows(command);
   if (command.has_open_session()) {
     sessions_.OpenSession(index, GetStateLimits(*manifest_));
     return absl::OkStatus();
@@ -117,6 +122,7 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
                             command.nonce()));
     if (is_applied) return absl::OkStatus();
   }
+  SIVF_RETURN_IF_ERROR(CheckAliasFence(command, *manifest_));
   const std::shared_ptr<const proto::Manifest> original = manifest_;
   if (command.has_commit_transactions()) {
     SIVF_RETURN_IF_ERROR(CommitEdit(command));
@@ -159,7 +165,8 @@ Snapshot CollectionState::GetSnapshot() const {
           first_write_index_};
 }
 
-absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
+absl::Status CollectionState::WriteRows(const proto::Command& command) {
+  const proto::WriteRows& write = command.write_rows();
   if (write.session_id() != 0) {
     SIVF_ASSIGN_OR_RETURN(
         const bool is_applied,
@@ -167,6 +174,7 @@ absl::Status CollectionState::WriteRows(const proto::WriteRows& write) {
                             write.nonce()));
     if (is_applied) return absl::OkStatus();
   }
+  SIVF_RETURN_IF_ERROR(CheckAliasFence(command, *manifest_));
   const MatrixView vectors{ViewBytesAs<float>(write.upsert_vectors()),
                            manifest_->settings().dimension()};
   SIVF_RETURN_IF_ERROR(ValidateRows(write, vectors));
@@ -256,6 +264,9 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       }
       if (command.update_settings().abandons_restore()) {
         manifest.set_is_restoring(false);
+      }
+      if (command.update_settings().has_alias_fence()) {
+        RaiseAliasFence(command.update_settings().alias_fence(), manifest);
       }
       return UpdateSettings(command.update_settings(),
                             *manifest.mutable_settings());

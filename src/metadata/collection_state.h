@@ -56,7 +56,7 @@ class CollectionState {
   CheckpointSerializer CaptureCheckpoint() const;
 
  private:
-  absl::Status WriteRows(const proto::WriteRows& write);
+  absl::Status WriteRows(const proto::Command& command);
   absl::Status ValidateRows(const proto::WriteRows& write,
                             MatrixView vectors) const;
 

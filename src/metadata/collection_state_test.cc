@@ -508,5 +508,24 @@ TEST_F(CollectionStateTest, PublishedImportFailsEarlierOnesThatLackItsIds) {
   EXPECT_EQ(GetJobState(later_id), proto::Job::RUNNING);
 }
 
+TEST_F(CollectionStateTest, AliasFenceRejectsOnlyUnappliedEarlierWrites) {
+  ASSERT_OK(Apply("open_session {}"));
+  const auto delete_row = [&](int sequence_number, int alias_id, int version) {
+    return Apply(absl::StrFormat(
+        "write_rows { delete_ids: 1 session_id: 1 sequence_number: %d } "
+        "alias_version { alias_id: %d index: %d }",
+        sequence_number, alias_id, version));
+  };
+  ASSERT_OK(delete_row(1, 7, 4));
+  ASSERT_OK(Apply("update_settings { alias_fence { alias_id: 7 index: 5 } }"));
+  ASSERT_OK(Apply("update_settings { alias_fence { alias_id: 7 index: 2 } }"));
+  RestoreFromCheckpoint();
+  EXPECT_OK(delete_row(1, 7, 0));
+  EXPECT_THAT(delete_row(2, 7, 4),
+              IsError(StatusCode::kAlreadyExists, "alias"));
+  EXPECT_OK(delete_row(3, 7, 6));
+  EXPECT_OK(delete_row(4, 8, 4));
+}
+
 }  // namespace
 }  // namespace sivf

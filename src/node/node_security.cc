@@ -1,57 +1,13 @@
 #include "node/node_security.h"
 
-#include <array>
-#include <cstdlib>
-
 #include "absl/time/clock.h"
 #include "base/logging.h"
+#include "node/api_key_sources.h"
 #include "rpc/endpoint.h"
 #include "rpc/tcp_socket.h"
 
 namespace sivf {
 namespace {
-
-struct ApiKeySource {
-  const char* file_name;
-  const char* variable_name;
-  Permission permission;
-};
-
-constexpr auto kApiKeySources = std::to_array<ApiKeySource>({
-    {kReadWriteKeyFileName, "SIVF_READ_WRITE_KEYS", Permission::kWrite},
-    {kReadOnlyKeyFileName, "SIVF_READ_ONLY_KEYS", Permission::kRead},
-});
-
-absl::StatusOr<ApiKeys> LoadApiKeys(const SecurityOptions& options) {
-  ApiKeys keys;
-  // Without any key the API is open, so a source of only comments must not
-  // permit that.
-  bool requires_key = options.HasCredentials() && !options.is_insecure;
-  for (const auto& [file_name, variable_name, permission] : kApiKeySources) {
-    if (const char* text = std::getenv(variable_name)) {
-      requires_key = true;
-      SIVF_RETURN_IF_ERROR(
-          AddContext(keys.AddKeys(text, permission), variable_name));
-    }
-    if (!options.HasCredentials()) continue;
-    const Path path = options.credentials_directory / file_name;
-    const auto text = ReadWholeFile(GetPosixFileSystem(), path);
-    if (absl::IsNotFound(text.status())) continue;
-    SIVF_RETURN_IF_ERROR(text.status());
-    requires_key = true;
-    SIVF_RETURN_IF_ERROR(
-        AddContext(keys.AddKeys(*text, permission, KeyLayout::kOnePerLine),
-                   path.string()));
-  }
-  if (keys.IsEmpty() && requires_key) {
-    return absl::FailedPreconditionError(absl::StrFormat(
-        "there is no API key, expected %s in --credentials-dir '%s' or $%s, or "
-        "neither with --insecure",
-        kApiKeySources[0].file_name, options.credentials_directory.string(),
-        kApiKeySources[0].variable_name));
-  }
-  return keys;
-}
 
 absl::Status CheckListenAddresses(const ServerOptions& options) {
   for (const auto& [option_name, text] :

@@ -15,6 +15,7 @@
 #include "cluster/local_etcd_monitor.h"
 #include "cluster/release_check.h"
 #include "kernels/instruction_set.h"
+#include "node/api_key_sources.h"
 #include "node/data_directory_claim.h"
 #include "node/memory_monitor.h"
 #include "node/node_security.h"
@@ -202,6 +203,10 @@ absl::Status RunServer(ServerOptions options) {
   }
   std::thread(MaintainDirectoryClaim, std::move(directory_claim)).detach();
   std::thread(MaintainDiskReserves, &file_system).detach();
+  if (!security.api.keys.IsEmpty()) {
+    std::thread(ReloadApiKeysForever, options.security, security.api.keys)
+        .detach();
+  }
   StartMemoryMonitor(memory_bytes);
   LogCertificateWarningsDaily(loop, security);
   LogInfo("node %s listens on %s, with %d threads and %s kernels", node_id,

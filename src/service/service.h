@@ -26,6 +26,8 @@ inline constexpr size_t kMaxRowsPerRequest = 10'000;
 inline constexpr size_t kMaxQueriesPerRequest = 1024;
 // Limits queries times k in a request that includes attributes.
 inline constexpr size_t kMaxHitsWithAttributes = 102'400;
+// The same with `group_by` or `search_after`, which search for more hits.
+inline constexpr size_t kMaxSelectedHitCount = kMaxHitsWithAttributes / 4;
 inline constexpr size_t kMaxBodyBytes = size_t{64} << 20;
 inline constexpr Duration kMaxSearchTimeout = 60s;
 inline constexpr size_t kMaxListCount = size_t{1} << 20;
@@ -77,6 +79,27 @@ struct SearchOptions {
   size_t tail_rows_per_match = 0;
 };
 
+struct Hit {
+  friend bool operator==(const Hit&, const Hit&) = default;
+
+  RowId id = 0;
+  double distance = 0;
+};
+
+// The parameters of a search that select among the nearest rows.
+struct HitOptions {
+  friend bool operator==(const HitOptions&, const HitOptions&) = default;
+
+  // The row whose vector replaces the queries. It and its group are no hits.
+  std::optional<RowId> row_id;
+  // Only the best hit of each value of this attribute counts.
+  std::optional<std::string> group_by;
+  std::optional<Hit> search_after;  // Applies after `group_by`.
+  std::optional<double> max_distance;
+  // Limits the attributes of a search with `includes_attributes`.
+  std::optional<std::vector<std::string>> attribute_names;
+};
+
 struct SearchRequest {
   MonotonicTime GetDeadline() const { return arrival_time + options.timeout; }
 
@@ -86,13 +109,7 @@ struct SearchRequest {
   std::optional<FilterExpression> filter;
   // The client is about to send further searches for the same batch.
   bool has_successor = false;
-};
-
-struct Hit {
-  friend bool operator==(const Hit&, const Hit&) = default;
-
-  RowId id = 0;
-  double distance = 0;
+  HitOptions hit_options;
 };
 
 struct SearchStats {
@@ -122,6 +139,29 @@ std::vector<SegmentId> GetMissingSegmentIds(const absl::Status& status);
 // Returns the error `status` with `segment_ids` attached.
 absl::Status AttachMissingSegmentIds(absl::Status status,
                                      const std::vector<SegmentId>& segment_ids);
+
+struct RowCount {
+  uint64_t row_count = 0;
+  LogIndex snapshot_version = 0;
+};
+
+struct ScanRequest {
+  std::optional<FilterExpression> filter;
+  std::optional<RowId> after_id;
+  uint32_t limit = 100;  // From 1 to kMaxRowsPerRequest.
+  bool includes_vectors = false;
+};
+
+struct ScanPage {
+  RowBatch rows;  // By ascending ID. Has no values unless they were requested.
+  std::optional<RowId> next_after_id;  // Absent if no further row matches.
+  LogIndex snapshot_version = 0;
+};
+
+struct AliasDescription {
+  std::string alias;
+  std::string collection_name;
+};
 
 // Makes retries of a write idempotent.
 struct WriteIdentity {
@@ -176,6 +216,7 @@ struct SettingsUpdate {
   std::optional<double> target_recall;
   std::optional<WriteIdentity> identity;
   bool abandons_restore = false;
+  AttributeSchema added_attributes;
 };
 
 // The preconditions of an import. A violated one yields AlreadyExists.
@@ -369,6 +410,17 @@ class Service {
                                                    std::string session_id) = 0;
   virtual Result<std::vector<std::string>> ListCollections() = 0;
 
+  // An alias replaces `name` in every method but the two drops. Of all calls of
+  // SetAlias and DeleteAlias with one result of OpenAliasSession, at most one
+  // takes effect.
+  virtual Result<std::string> OpenAliasSession(std::string alias) = 0;
+  virtual Result<AliasDescription> SetAlias(
+      AliasDescription alias, std::optional<std::string> session_id) = 0;
+  virtual Result<AliasDescription> GetAlias(std::string alias) = 0;
+  virtual Task<absl::Status> DeleteAlias(
+      std::string alias, std::optional<std::string> session_id) = 0;
+  virtual Result<std::vector<AliasDescription>> ListAliases() = 0;
+
   virtual Result<std::string> CreateSession(std::string name) = 0;
   virtual Result<LogIndex> UpsertRows(
       std::string name, std::vector<RowId> ids, RequestVectors vectors,
@@ -380,6 +432,10 @@ class Service {
   // Yields the rows that exist, in the order of `ids`.
   virtual Result<RowBatch> GetRows(std::string name,
                                    std::vector<RowId> ids) = 0;
+
+  virtual Result<RowCount> CountRows(
+      std::string name, std::optional<FilterExpression> filter) = 0;
+  virtual Result<ScanPage> ScanRows(std::string name, ScanRequest request) = 0;
 
   // Yields one result per query, all of one snapshot.
   virtual Result<std::vector<SearchResult>> Search(std::string name,

@@ -16,6 +16,7 @@ OPERATORS = {
     "gte": operator.ge,
     "lt": operator.lt,
     "lte": operator.le,
+    "prefix": str.startswith,
 }
 
 
@@ -26,10 +27,11 @@ def matches_filter(clause: Json, attributes: Json) -> bool:
         return any(matches_filter(operand, attributes) for operand in clause["or"])
     if "not" in clause:
         return not matches_filter(clause["not"], attributes)
-    return clause["field"] in attributes and all(
-        OPERATORS[name](attributes[clause["field"]], value)
-        for name, value in clause.items()
-        if name != "field"
+    stored = attributes.get(clause["field"], [])
+    operands = {name: value for name, value in clause.items() if name != "field"}
+    return any(
+        all(OPERATORS[name](element, value) for name, value in operands.items())
+        for element in (stored if isinstance(stored, list) else [stored])
     )
 
 

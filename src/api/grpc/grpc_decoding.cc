@@ -60,9 +60,21 @@ absl::StatusOr<AttributeValue> DecodeValue(const v1::Value& value) {
       return value.integer();
     case v1::Value::kBoolean:
       return value.boolean();
+    case v1::Value::kKeywords: {
+      const auto& keywords = value.keywords().values();
+      for (const std::string& keyword : keywords) {
+        SIVF_RETURN_IF_ERROR(CheckKeyword(keyword));
+      }
+      return std::vector(keywords.begin(), keywords.end());
+    }
+    case v1::Value::kIntegers: {
+      const auto& integers = value.integers().values();
+      return std::vector(integers.begin(), integers.end());
+    }
     default:
       return absl::InvalidArgumentError(
-          "is empty, expected one of: keyword, number, integer, boolean");
+          "is empty, expected one of: keyword, number, integer, boolean, "
+          "keywords, integers");
   }
 }
 
@@ -150,7 +162,8 @@ class FilterMessageDecoder {
           std::tuple(kGt, message.has_gt(), &message.gt()),
           std::tuple(kGte, message.has_gte(), &message.gte()),
           std::tuple(kLt, message.has_lt(), &message.lt()),
-          std::tuple(kLte, message.has_lte(), &message.lte())}) {
+          std::tuple(kLte, message.has_lte(), &message.lte()),
+          std::tuple(kPrefix, message.has_prefix(), &message.prefix())}) {
       if (!is_present) continue;
       SIVF_RETURN_IF_ERROR(AddValue(
           *value, path, clause.comparisons.emplace_back(filter_operator)));
@@ -179,30 +192,71 @@ class FilterMessageDecoder {
   FilterSizeCounter size_counter_;
 };
 
-absl::StatusOr<SearchRequest> DecodeSearch(RequestVectors queries,
-                                           const v1::SearchOptions& message) {
+// Returns the `filter` of `message`, if any.
+absl::StatusOr<std::optional<FilterExpression>> DecodeFilter(
+    const auto& message) {
+  std::optional<FilterExpression> filter;
+  if (message.has_filter()) {
+    SIVF_RETURN_IF_ERROR(FilterMessageDecoder().DecodeClause(
+        message.filter(), "filter", /*depth=*/0, filter.emplace()));
+  }
+  return filter;
+}
+
+// Declares the `attributes` of `message`.
+absl::Status DecodeSchema(const auto& message, AttributeSchema& schema) {
+  for (const auto& [name, type] : message.attributes()) {
+    const std::string path = absl::StrFormat("attributes[%s]", QuoteText(name));
+    SIVF_RETURN_IF_ERROR(
+        CheckRanges({{path, true, type, 0, v1::AttributeType_MAX}}));
+    SIVF_RETURN_IF_ERROR(AddSubject(
+        DeclareAttribute(name, kAttributeTypeNames[type], schema), path));
+  }
+  return absl::OkStatus();
+}
+
+HitOptions DecodeHitOptions(const v1::SearchOptions& message) {
+  HitOptions options;
+  if (message.has_group_by()) options.group_by = message.group_by();
+  if (message.has_search_after()) {
+    options.search_after = {message.search_after().id(),
+                            message.search_after().distance()};
+  }
+  if (message.has_max_distance()) options.max_distance = message.max_distance();
+  if (!message.attribute_names().empty()) {
+    options.attribute_names.emplace(message.attribute_names().begin(),
+                                    message.attribute_names().end());
+  }
+  return options;
+}
+
+absl::StatusOr<SearchRequest> DecodeSearch(
+    RequestVectors queries, const v1::SearchOptions& message,
+    std::optional<RowId> row_id = std::nullopt) {
   SIVF_RETURN_IF_ERROR(
       CheckRanges({{"k", message.has_k(), message.k(), 1, kMaxK},
                    {"nprobe", message.has_nprobe(), message.nprobe(), 1},
                    {"timeout_ms", message.has_timeout_ms(),
-                    message.timeout_ms(), 1, kMaxSearchTimeout / 1ms}}));
+                    message.timeout_ms(), 1, kMaxSearchTimeout / 1ms},
+                   {"the number of attribute_names", true,
+                    message.attribute_names_size(), 0, kMaxAttributeCount}}));
   SearchRequest request{
       .queries = std::move(queries),
-      .options = {
-          .probe_count = std::min<uint32_t>(message.nprobe(), kMaxListCount),
-          .allow_partial = message.allow_partial(),
-          .force_per_segment_routing = message.per_segment_routing(),
-          .is_exact = message.exact(),
-          .includes_attributes = message.include_attributes()}};
+      .options = {.probe_count =
+                      std::min<uint32_t>(message.nprobe(), kMaxListCount),
+                  .allow_partial = message.allow_partial(),
+                  .force_per_segment_routing = message.per_segment_routing(),
+                  .is_exact = message.exact(),
+                  .includes_attributes = message.include_attributes() ||
+                                         !message.attribute_names().empty()},
+      .hit_options = DecodeHitOptions(message)};
+  request.hit_options.row_id = row_id;
   if (message.has_k()) request.options.k = message.k();
   if (message.has_timeout_ms()) {
     request.options.timeout = message.timeout_ms() * 1ms;
   }
-  if (message.has_filter()) {
-    SIVF_RETURN_IF_ERROR(FilterMessageDecoder().DecodeClause(
-        message.filter(), "filter", /*depth=*/0, request.filter.emplace()));
-  }
-  SIVF_RETURN_IF_ERROR(CheckAttributeHitCount(request));
+  SIVF_ASSIGN_OR_RETURN(request.filter, DecodeFilter(message));
+  SIVF_RETURN_IF_ERROR(CheckSearchRequest(request));
   return request;
 }
 
@@ -234,15 +288,7 @@ absl::StatusOr<proto::CollectionSettings> DecodeMessage(
                                     "target_recall"));
     SetTargetRecall(message.target_recall(), settings);
   }
-  for (const auto& [name, type] : message.attributes()) {
-    const std::string path = absl::StrFormat("attributes[%s]", QuoteText(name));
-    SIVF_RETURN_IF_ERROR(
-        CheckRanges({{path, true, type, 0, v1::AttributeType_MAX}}));
-    SIVF_RETURN_IF_ERROR(
-        AddSubject(DeclareAttribute(name, kAttributeTypeNames[type],
-                                    *settings.mutable_attributes()),
-                   path));
-  }
+  SIVF_RETURN_IF_ERROR(DecodeSchema(message, *settings.mutable_attributes()));
   return settings;
 }
 
@@ -267,11 +313,36 @@ absl::StatusOr<WriteRequest> DecodeMessage(const v1::DeleteRequest& message) {
   return request;
 }
 
+absl::StatusOr<SettingsUpdate> DecodeMessage(
+    const v1::AddAttributesRequest& message) {
+  SettingsUpdate update;
+  SIVF_RETURN_IF_ERROR(DecodeSchema(message, update.added_attributes));
+  return update;
+}
+
+absl::StatusOr<std::optional<FilterExpression>> DecodeMessage(
+    const v1::CountRequest& message) {
+  return DecodeFilter(message);
+}
+
+absl::StatusOr<ScanRequest> DecodeMessage(const v1::ScanRequest& message) {
+  SIVF_RETURN_IF_ERROR(CheckRanges({{"limit", message.has_limit(),
+                                     message.limit(), 1, kMaxRowsPerRequest}}));
+  ScanRequest request{.includes_vectors = message.include_vectors()};
+  if (message.has_limit()) request.limit = message.limit();
+  if (message.has_after_id()) request.after_id = message.after_id();
+  SIVF_ASSIGN_OR_RETURN(request.filter, DecodeFilter(message));
+  return request;
+}
+
 absl::StatusOr<SearchRequest> DecodeMessage(const v1::SearchRequest& message) {
   RequestVectors queries{.field_name = "vector"};
-  AppendVector(message.vector(), queries);
-  absl::StatusOr<SearchRequest> request =
-      DecodeSearch(std::move(queries), message.options());
+  if (!message.has_id() || !message.vector().empty()) {
+    AppendVector(message.vector(), queries);
+  }
+  absl::StatusOr<SearchRequest> request = DecodeSearch(
+      std::move(queries), message.options(),
+      message.has_id() ? std::optional(message.id()) : std::nullopt);
   if (request.ok()) request->has_successor = message.has_successor();
   return request;
 }

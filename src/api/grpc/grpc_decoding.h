@@ -16,6 +16,14 @@ absl::StatusOr<proto::CollectionSettings> DecodeMessage(
 absl::StatusOr<WriteRequest> DecodeMessage(const v1::UpsertRequest& message);
 absl::StatusOr<WriteRequest> DecodeMessage(const v1::DeleteRequest& message);
 
+absl::StatusOr<SettingsUpdate> DecodeMessage(
+    const v1::AddAttributesRequest& message);
+
+// Returns the filter, if any.
+absl::StatusOr<std::optional<FilterExpression>> DecodeMessage(
+    const v1::CountRequest& message);
+absl::StatusOr<ScanRequest> DecodeMessage(const v1::ScanRequest& message);
+
 // Both leave `arrival_time` to the caller.
 absl::StatusOr<SearchRequest> DecodeMessage(const v1::SearchRequest& message);
 absl::StatusOr<SearchRequest> DecodeMessage(

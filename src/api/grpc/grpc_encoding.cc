@@ -11,6 +11,10 @@ namespace {
 
 using AttributeMap = google::protobuf::Map<std::string, v1::Value>;
 
+void CopyElements(const auto& elements, auto* repeated_field) {
+  repeated_field->Add(elements.begin(), elements.end());
+}
+
 void SetValue(const std::string& keyword, v1::Value& message) {
   message.set_keyword(keyword);
 }
@@ -21,6 +25,12 @@ void SetValue(int64_t integer, v1::Value& message) {
 void SetValue(bool boolean, v1::Value& message) {
   message.set_boolean(boolean);
 }
+void SetValue(const std::vector<std::string>& keywords, v1::Value& message) {
+  CopyElements(keywords, message.mutable_keywords()->mutable_values());
+}
+void SetValue(const std::vector<int64_t>& integers, v1::Value& message) {
+  CopyElements(integers, message.mutable_integers()->mutable_values());
+}
 
 void EncodeAttributes(std::string_view record, AttributeMap& attributes) {
   while (const std::optional<Attribute> attribute = TakeAttribute(record)) {
@@ -30,8 +40,18 @@ void EncodeAttributes(std::string_view record, AttributeMap& attributes) {
   }
 }
 
-void CopyElements(const auto& elements, auto* repeated_field) {
-  repeated_field->Add(elements.begin(), elements.end());
+// Omits the vectors of `rows` that have no values.
+void EncodeRows(const RowBatch& rows,
+                google::protobuf::RepeatedPtrField<v1::Row>& messages) {
+  for (size_t i = 0; i < rows.ids.size(); ++i) {
+    v1::Row& row = *messages.Add();
+    row.set_id(rows.ids[i]);
+    if (!rows.values.empty()) {
+      CopyElements(rows.GetVectors().GetRow(i), row.mutable_vector());
+    }
+    EncodeAttributes(GetAttributeRecord(rows.attribute_records, i),
+                     *row.mutable_attributes());
+  }
 }
 
 void EncodeSettings(const proto::CollectionSettings& settings,
@@ -132,13 +152,25 @@ void EncodeMessage(LogIndex snapshot_version, v1::WriteResponse& message) {
 }
 
 void EncodeMessage(const RowBatch& rows, v1::GetResponse& message) {
-  for (size_t i = 0; i < rows.ids.size(); ++i) {
-    v1::Row& row = *message.add_rows();
-    row.set_id(rows.ids[i]);
-    CopyElements(rows.GetVectors().GetRow(i), row.mutable_vector());
-    EncodeAttributes(GetAttributeRecord(rows.attribute_records, i),
-                     *row.mutable_attributes());
+  EncodeRows(rows, *message.mutable_rows());
+}
+
+void EncodeMessage(const RowCount& count, v1::CountResponse& message) {
+  message.set_row_count(count.row_count);
+  message.set_snapshot_version(count.snapshot_version);
+}
+
+void EncodeMessage(const ScanPage& page, v1::ScanResponse& message) {
+  EncodeRows(page.rows, *message.mutable_rows());
+  if (page.next_after_id.has_value()) {
+    message.set_next_after_id(*page.next_after_id);
   }
+  message.set_snapshot_version(page.snapshot_version);
+}
+
+void EncodeMessage(const AliasDescription& alias, v1::Alias& message) {
+  message.set_alias(alias.alias);
+  message.set_collection(alias.collection_name);
 }
 
 void EncodeMessage(const std::vector<SearchResult>& results,

@@ -5,12 +5,14 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <utility>
 
 #include "api/grpc/grpc_decoding.h"
 #include "api/grpc/grpc_encoding.h"
 #include "api/http/routes.h"
 #include "api/result_size.h"
+#include "api/scoped_calls.h"
 #include "api/search_deadline.h"
 #include "base/quoted_text.h"
 #include "grpc/bounded_parsing.h"
@@ -28,6 +30,9 @@ constexpr ParsingLimits kParsingLimits = {
     .max_message_count = kMaxRowsPerRequest * 2 * (1 + kMaxAttributeCount)};
 static_assert(kMaxFilterValueCount <= kMaxRowsPerRequest &&
               kMaxDimension <= kMaxRowsPerRequest);
+
+// A name is logged before it is validated.
+constexpr size_t kMaxLoggedNameBytes = 64;
 
 // A message whose parts need no heap allocation while it is as small as a
 // typical search request or response.
@@ -98,13 +103,13 @@ GrpcServiceCall MakeFixedGrpcCall(GrpcResponse response) {
           GrpcReplyCallback callback) { callback(MakeFixedReply(response)); };
 }
 
-// Returns the call of the member `method` of Service with `arguments`.
+// Returns the call of `method` with the Service and `arguments`.
 template <typename... Arguments>
 GrpcServiceCall MakeCall(auto encoder, auto method, Arguments... arguments) {
   return [encoder, method, ... arguments = std::move(arguments)](
              EventLoop& loop, Service& service,
              GrpcReplyCallback callback) mutable {
-    Spawn(loop, (service.*method)(std::move(arguments)...),
+    Spawn(loop, std::invoke(method, service, std::move(arguments)...),
           [encoder, callback = std::move(callback)](auto result) mutable {
             GrpcReply reply{.is_large = IsLargeResult(result)};
             if (reply.is_large) {
@@ -172,24 +177,76 @@ BoundGrpcCall BindGetCollection(const v1::CollectionRequest& message,
 }
 
 BoundGrpcCall BindListCollections(const v1::Empty& /*message*/,
-                                  const GrpcContext& /*context*/) {
+                                  const GrpcContext& context) {
   return MakeCall(UnaryEncoder<v1::ListCollectionsResponse>(),
-                  &Service::ListCollections);
+                  ListCollectionsInScope, context.caller);
 }
 
-BoundGrpcCall BindDeleteCollection(const v1::CollectionRequest& message,
-                                   const GrpcContext& /*context*/) {
-  SIVF_RETURN_IF_ERROR(ValidateCollectionName(message.collection()));
-  return [name = message.collection(), session_id = message.session_id()](
-             EventLoop& loop, Service& service, GrpcReplyCallback callback) {
-    Spawn(loop,
-          session_id.empty() ? service.DropCollection(name)
-                             : service.DropSessionCollection(name, session_id),
+// For a `start` that takes the Service and returns a Task<absl::Status>.
+GrpcServiceCall MakeEmptyResponseCall(auto start) {
+  return [start](EventLoop& loop, Service& service,
+                 GrpcReplyCallback callback) {
+    Spawn(loop, start(service),
           [callback = std::move(callback)](const absl::Status& status) mutable {
             callback(status.ok() ? MakeFixedReply(FrameGrpcMessage(v1::Empty()))
                                  : MakeFixedReply(status));
           });
   };
+}
+
+BoundGrpcCall BindDeleteCollection(const v1::CollectionRequest& message,
+                                   const GrpcContext& /*context*/) {
+  SIVF_RETURN_IF_ERROR(ValidateCollectionName(message.collection()));
+  return MakeEmptyResponseCall([name = message.collection(),
+                                session_id =
+                                    message.session_id()](Service& service) {
+    return session_id.empty() ? service.DropCollection(name)
+                              : service.DropSessionCollection(name, session_id);
+  });
+}
+
+BoundGrpcCall BindAddAttributes(const v1::AddAttributesRequest& message,
+                                const GrpcContext& /*context*/) {
+  SIVF_ASSIGN_OR_RETURN(SettingsUpdate update, DecodeMessage(message));
+  return MakeCollectionCall(message, UnaryEncoder<v1::Collection>(),
+                            &Service::UpdateCollection, std::move(update));
+}
+
+std::optional<std::string> GetSessionId(const v1::AliasRequest& message) {
+  if (message.session_id().empty()) return std::nullopt;
+  return message.session_id();
+}
+
+BoundGrpcCall BindSetAlias(const v1::AliasRequest& message,
+                           const GrpcContext& context) {
+  SIVF_RETURN_IF_ERROR(ValidateCollectionName(message.alias()));
+  SIVF_RETURN_IF_ERROR(ValidateCollectionName(message.collection()));
+  SIVF_RETURN_IF_ERROR(context.caller.CheckScope(message.collection()));
+  return MakeCall(UnaryEncoder<v1::Alias>(), &Service::SetAlias,
+                  AliasDescription{message.alias(), message.collection()},
+                  GetSessionId(message));
+}
+
+BoundGrpcCall BindGetAlias(const v1::AliasRequest& message,
+                           const GrpcContext& /*context*/) {
+  SIVF_RETURN_IF_ERROR(ValidateCollectionName(message.alias()));
+  return MakeCall(UnaryEncoder<v1::Alias>(), &Service::GetAlias,
+                  message.alias());
+}
+
+BoundGrpcCall BindDeleteAlias(const v1::AliasRequest& message,
+                              const GrpcContext& /*context*/) {
+  SIVF_RETURN_IF_ERROR(ValidateCollectionName(message.alias()));
+  return MakeEmptyResponseCall(
+      [alias = message.alias(), session_id = GetSessionId(message)](
+          Service& service) { return service.DeleteAlias(alias, session_id); });
+}
+
+BoundGrpcCall BindCreateAliasSession(const v1::AliasRequest& message,
+                                     const GrpcContext& /*context*/) {
+  SIVF_RETURN_IF_ERROR(ValidateCollectionName(message.alias()));
+  return MakeCall(UnaryEncoder<v1::Session>(), &Service::OpenAliasSession,
+                  message.alias());
 }
 
 BoundGrpcCall BindCreateSession(const v1::CollectionRequest& message,
@@ -217,6 +274,21 @@ BoundGrpcCall BindGet(const v1::GetRequest& message,
       std::vector<RowId>(message.ids().begin(), message.ids().end()));
 }
 
+BoundGrpcCall BindCount(const v1::CountRequest& message,
+                        const GrpcContext& /*context*/) {
+  SIVF_ASSIGN_OR_RETURN(std::optional<FilterExpression> filter,
+                        DecodeMessage(message));
+  return MakeCollectionCall(message, UnaryEncoder<v1::CountResponse>(),
+                            &Service::CountRows, std::move(filter));
+}
+
+BoundGrpcCall BindScan(const v1::ScanRequest& message,
+                       const GrpcContext& /*context*/) {
+  SIVF_ASSIGN_OR_RETURN(ScanRequest request, DecodeMessage(message));
+  return MakeCollectionCall(message, UnaryEncoder<v1::ScanResponse>(),
+                            &Service::ScanRows, std::move(request));
+}
+
 BoundGrpcCall BindSearch(const v1::SearchRequest& message,
                          const GrpcContext& context) {
   return MakeSearchCall(message, UnaryEncoder<v1::SearchResponse>(), context);
@@ -235,15 +307,37 @@ BoundGrpcCall BindStreamRequest(const v1::StreamRequest& message,
     case v1::StreamRequest::kSearch:
       return MakeSearchCall(message.search(), encoder, context);
     case v1::StreamRequest::kUpsert:
-      SIVF_RETURN_IF_ERROR(context.write_access);
+      SIVF_RETURN_IF_ERROR(context.caller.CheckPermission(Permission::kWrite));
       return MakeUpsertCall(message.upsert(), encoder);
     case v1::StreamRequest::kDelete:
-      SIVF_RETURN_IF_ERROR(context.write_access);
+      SIVF_RETURN_IF_ERROR(context.caller.CheckPermission(Permission::kWrite));
       return MakeDeleteCall(message.delete_(), encoder);
     default:
       return absl::InvalidArgumentError(
           "the request is empty, expected one of: search, upsert, delete");
   }
+}
+
+bool IsAdministrative(const GrpcMethod& method) {
+  return method.permission == Permission::kWrite && method.name != "Upsert" &&
+         method.name != "Delete" && method.name != "CreateSession";
+}
+
+// Returns the collection or alias that a request concerns, if any.
+std::optional<std::string_view> GetSubject(const auto& message) {
+  return message.collection();
+}
+std::optional<std::string_view> GetSubject(const v1::Empty& /*message*/) {
+  return std::nullopt;
+}
+std::optional<std::string_view> GetSubject(const v1::AliasRequest& message) {
+  return message.alias();
+}
+std::optional<std::string_view> GetSubject(const v1::StreamRequest& message) {
+  if (message.has_search()) return message.search().collection();
+  if (message.has_upsert()) return message.upsert().collection();
+  // An empty request has the name "", which no limited key has in its scope.
+  return message.delete_().collection();
 }
 
 template <typename Message>
@@ -252,6 +346,13 @@ BoundGrpcCall ParseAndBind(BoundGrpcCall (*bind)(const Message&,
                            std::string_view bytes, const GrpcContext& context) {
   StackMessage<Message> message;
   SIVF_RETURN_IF_ERROR(ParseBoundedMessage(bytes, kParsingLimits, *message));
+  const std::optional<std::string_view> subject = GetSubject(*message);
+  if (subject.has_value()) {
+    SIVF_RETURN_IF_ERROR(context.caller.CheckScope(*subject));
+  }
+  context.caller.LogCall(context.method->name,
+                         subject.value_or("").substr(0, kMaxLoggedNameBytes),
+                         IsAdministrative(*context.method));
   return bind(*message, context);
 }
 
@@ -286,6 +387,13 @@ constexpr auto kMethods = std::to_array<GrpcMethod>({
     {"GetCollection", kRead, BindUnary<BindGetCollection>},
     {"ListCollections", kRead, BindUnary<BindListCollections>},
     {"DeleteCollection", kWrite, BindUnary<BindDeleteCollection>},
+    {"Count", kRead, BindUnary<BindCount>},
+    {"Scan", kRead, BindUnary<BindScan>},
+    {"AddAttributes", kWrite, BindUnary<BindAddAttributes>},
+    {"SetAlias", kWrite, BindUnary<BindSetAlias>},
+    {"GetAlias", kRead, BindUnary<BindGetAlias>},
+    {"DeleteAlias", kWrite, BindUnary<BindDeleteAlias>},
+    {"CreateAliasSession", kWrite, BindUnary<BindCreateAliasSession>},
 });
 
 }  // namespace

@@ -37,11 +37,13 @@ using GrpcReplyCallback = absl::AnyInvocable<void(GrpcReply)>;
 using GrpcServiceCall =
     absl::AnyInvocable<void(EventLoop&, Service&, GrpcReplyCallback)>;
 
+struct GrpcMethod;
+
 // What a request message does not state itself.
 struct GrpcContext {
   MonotonicTime arrival_time;
-  // The error for a write on a stream that a read-only key has opened.
-  absl::Status write_access;
+  Caller caller;
+  const GrpcMethod* method = nullptr;
 };
 
 struct GrpcMethod {

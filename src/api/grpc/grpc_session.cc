@@ -81,11 +81,18 @@ std::vector<GrpcRequest> GrpcSession::TakeRequests(
     if (!message.ok()) {
       FinishCall(stream_id, message.status());
     } else if (message->has_value()) {
+      absl::StatusOr<Caller> caller =
+          call.method == nullptr ? Caller()
+                                 : keys_.Authenticate(call.bearer_token);
+      if (!caller.ok()) {
+        FinishCall(stream_id, caller.status());
+        continue;
+      }
       const size_t message_bytes = (*message)->size();
       requests.push_back({{stream_id, message_bytes},
                           call.method,
                           **std::move(message),
-                          {now, call.write_access},
+                          {now, *std::move(caller), call.method},
                           call.json_headers});
       ++call.pending_request_count;
       ++pending_request_count_;
@@ -257,9 +264,7 @@ absl::StatusOr<GrpcSession::Call> GrpcSession::CreateCall(
   const std::string_view token = ParseBearerToken(headers.fields.authorization);
   SIVF_RETURN_IF_ERROR(keys_.CheckAccess(token, call.method->permission));
   SIVF_RETURN_IF_ERROR(admit_());
-  if (call.method->is_streaming) {
-    call.write_access = keys_.CheckAccess(token, Permission::kWrite);
-  }
+  call.bearer_token = keys_.IsEmpty() ? "" : token;
   if (headers.encoding != "identity") {
     return absl::UnimplementedError(
         absl::StrFormat("grpc-encoding is %s, expected 'identity'",

@@ -115,7 +115,8 @@ class GrpcSession final : private Http2Listener {
     // Exactly one of these two is set.
     const GrpcMethod* method = nullptr;
     std::shared_ptr<const JsonRequestHeaders> json_headers;
-    absl::Status write_access;
+    // Authenticated for each message, since a stream may outlast its key.
+    std::string bearer_token;
     MonotonicTime deadline = MonotonicTime::max();
     GrpcMessageReader reader;
     // A unary call executes only once it is known to have no second message.

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <cstdlib>
 #include <memory>
+#include <type_traits>
 #include <utility>
 
 #include "api/request_validation.h"
@@ -65,6 +66,45 @@ JsonDecoder MakeValueDecoder(Store store) {
                 return store(std::string(text));
               },
           .decode_bool = [store](bool value) { return store(value); }};
+}
+
+// Appends `element` to `array`, which is empty or has elements of its type.
+template <typename Element>
+absl::Status AppendElement(const Element& element, AttributeValue& array) {
+  if constexpr (std::is_same_v<Element, std::string> ||
+                std::is_same_v<Element, int64_t>) {
+    if (!IsArrayType(GetAttributeType(array))) array = std::vector<Element>();
+    if (auto* const elements = std::get_if<std::vector<Element>>(&array)) {
+      elements->push_back(element);
+      return absl::OkStatus();
+    }
+  }
+  return absl::InvalidArgumentError(
+      "is invalid, expected an array of only strings or only integers (signed, "
+      "64 bits, without a fraction)");
+}
+
+// Like MakeValueDecoder, but also accepts an array.
+template <typename Store>
+JsonDecoder MakeRowValueDecoder(Store store) {
+  // An element takes at least two bytes of a record.
+  constexpr size_t kMaxElementCount = kMaxAttributeRecordBytes / 2;
+  // Holds no array type before an array's first element.
+  const auto array = std::make_shared<AttributeValue>();
+  JsonDecoder decoder = MakeValueDecoder(store);
+  decoder.expected_type = "a string, a number, true, false or an array";
+  JsonDecoder element = MakeValueDecoder([array](const AttributeValue& value) {
+    return std::visit(
+        [&](const auto& typed) { return AppendElement(typed, *array); }, value);
+  });
+  element.expected_type = "a string or an integer";
+  decoder.element = std::make_shared<JsonDecoder>(std::move(element));
+  decoder.max_element_count = kMaxElementCount;
+  decoder.finish_array = [array, store](size_t size) {
+    if (size == 0) return store(std::vector<std::string>());
+    return store(std::exchange(*array, {}));
+  };
+  return decoder;
 }
 
 // Decodes an object whose keys are attribute names. `make_decoder` receives the
@@ -151,7 +191,7 @@ class FilterDecoder {
     if (name == kFilterOperatorNames.end()) {
       return absl::InvalidArgumentError(
           absl::StrFormat("has the unknown field %s, expected one of: field, "
-                          "eq, in, gt, gte, lt, lte, and, or, not",
+                          "eq, in, gt, gte, lt, lte, prefix, and, or, not",
                           QuoteText(key)));
     }
     const auto filter_operator =
@@ -208,9 +248,10 @@ JsonDecoder MakeSchemaDecoder(AttributeSchema& schema) {
 
 JsonDecoder MakeAttributesDecoder(std::function<std::string&()> get_record) {
   return MakeNamedValuesDecoder([&get_record](const std::string& name) {
-    return MakeValueDecoder([get_record, &name](const AttributeValue& value) {
-      return AppendAttributeValue(name, value, get_record());
-    });
+    return MakeRowValueDecoder(
+        [get_record, &name](const AttributeValue& value) {
+          return AppendAttributeValue(name, value, get_record());
+        });
   });
 }
 

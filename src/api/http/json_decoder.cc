@@ -66,11 +66,12 @@ class DecodingHandler {
     return true;
   }
 
-  bool on_array_end(size_t element_count, ErrorCode& /*error*/) {
+  bool on_array_end(size_t element_count, ErrorCode& error) {
     const JsonDecoder& decoder = *containers_.back().decoder;
     containers_.pop_back();
-    if (decoder.finish_array) decoder.finish_array(element_count);
-    return true;
+    if (!decoder.finish_array) return true;
+    const absl::Status status = decoder.finish_array(element_count);
+    return status.ok() || Fail(GetMessage(status), error);
   }
 
   bool on_key(JsonText suffix, size_t /*size*/, ErrorCode& error) {

@@ -41,7 +41,7 @@ struct JsonDecoder {
   std::shared_ptr<const JsonDecoder> element;
   size_t max_element_count = 0;
   // If set, receives the element count at the end of the array.
-  std::function<void(size_t)> finish_array;
+  std::function<absl::Status(size_t)> finish_array;
 };
 
 struct JsonField {

@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <cstring>
 #include <limits>
+#include <memory>
+#include <set>
 #include <string>
 #include <utility>
 
@@ -31,6 +33,15 @@ constexpr uint64_t kMaxUint64 = std::numeric_limits<uint64_t>::max();
 absl::Status DecodeObject(std::string_view body,
                           std::vector<JsonField> fields) {
   return DecodeJson(body, MakeObjectDecoder(std::move(fields)));
+}
+
+// Moves its arguments, which an initializer list would copy.
+template <typename... Fields>
+std::vector<JsonField> MakeFields(Fields... fields) {
+  std::vector<JsonField> result;
+  result.reserve(sizeof...(fields));
+  (result.push_back(std::move(fields)), ...);
+  return result;
 }
 
 // Appends the float32 nearest to the JSON number `text`.
@@ -80,6 +91,7 @@ JsonDecoder MakeVectorDecoder(RequestVectors& vectors) {
   decoder.expected_type = "an array of numbers or a base64 string";
   decoder.finish_array = [&vectors](size_t size) {
     vectors.sizes.push_back(size);
+    return absl::OkStatus();
   };
   decoder.decode_string = [&vectors](std::string_view text) {
     return AppendBase64Vector(text, vectors);
@@ -216,14 +228,97 @@ absl::Status DecodeWrite(std::string_view body, JsonField payload,
   return DecodeWithIdentity(body, {std::move(payload)}, identity);
 }
 
+// `Destination` is assignable from a std::string.
+template <typename Destination>
+JsonDecoder MakeStringDecoder(Destination& destination) {
+  return {.expected_type = "a string",
+          .decode_string = [&destination](std::string_view text) {
+            destination = std::string(text);
+            return absl::OkStatus();
+          }};
+}
+
 JsonField MakeNodeIdField(NodeId& node_id) {
-  const auto decode = [&node_id](std::string_view text) {
-    node_id = text;
+  return {"node_id", MakeStringDecoder(node_id), kRequired};
+}
+
+// `Destination` is assignable from a double.
+template <typename Destination>
+JsonDecoder MakeDistanceDecoder(Destination& destination) {
+  return {.expected_type = "a number",
+          .decode_number = [&destination](std::string_view text) {
+            destination = std::strtod(std::string(text).c_str(), nullptr);
+            return absl::OkStatus();
+          }};
+}
+
+// A hit of a response is a valid cursor, so its `attributes` are ignored. The
+// decoder is created on first use, so that other searches do not pay for it.
+JsonDecoder MakeCursorDecoder(std::optional<Hit>& cursor) {
+  struct State {
+    std::string ignored_record;
+    std::vector<JsonField> fields;
+    std::set<std::string_view> decoded_names;
+  };
+  const auto state = std::make_shared<State>();
+  const auto begin_object = [state = state.get(), &cursor] {
+    Hit& hit = cursor.emplace();
+    state->fields = {
+        {"distance", MakeDistanceDecoder(hit.distance)},
+        {"id", MakeUint64Decoder([&hit](RowId id) { hit.id = id; })},
+        {"attributes", MakeAttributesDecoder([state]() -> std::string& {
+           return state->ignored_record;
+         })}};
     return absl::OkStatus();
   };
-  return {"node_id",
-          {.expected_type = "a string", .decode_string = decode},
-          kRequired};
+  const auto decode_key =
+      [state](std::string_view key) -> absl::StatusOr<const JsonDecoder*> {
+    const auto field = std::ranges::find(state->fields, key, &JsonField::name);
+    if (field != state->fields.end() &&
+        state->decoded_names.insert(field->name).second) {
+      return &field->decoder;
+    }
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "has the unknown or repeated field %s, expected: distance, id",
+        QuoteText(key)));
+  };
+  const auto finish_object = [state = state.get()] {
+    return state->decoded_names.contains("distance") &&
+                   state->decoded_names.contains("id")
+               ? absl::OkStatus()
+               : absl::InvalidArgumentError("lacks 'distance' or 'id'");
+  };
+  return {.expected_type = "an object",
+          .accepts_object = true,
+          .decode_key = decode_key,
+          .begin_object = begin_object,
+          .finish_object = finish_object};
+}
+
+// Accepts a boolean or an array of names.
+JsonDecoder MakeAttributeSelectionDecoder(SearchRequest& request) {
+  auto& names = request.hit_options.attribute_names;
+  JsonDecoder decoder = MakeArrayDecoder(
+      {.expected_type = "a string",
+       .decode_string =
+           [&names](std::string_view name) {
+             (names.has_value() ? *names : names.emplace()).emplace_back(name);
+             return absl::OkStatus();
+           }},
+      kMaxAttributeCount);
+  decoder.expected_type = "true, false or an array of names";
+  decoder.decode_bool =
+      MakeBoolDecoder(request.options.includes_attributes).decode_bool;
+  decoder.finish_array = [&request, &names](size_t size) {
+    if (size == 0) names.emplace();
+    request.options.includes_attributes = true;
+    return absl::OkStatus();
+  };
+  return decoder;
+}
+
+JsonField MakeVectorEncodingField(bool& is_base64) {
+  return {"vector_encoding", MakeChoiceDecoder(is_base64, "numbers", "base64")};
 }
 
 JsonDecoder MakeTokenDecoder(std::string& destination) {
@@ -310,6 +405,7 @@ absl::StatusOr<SettingsUpdate> DecodeUpdateRequest(std::string_view body) {
       body,
       {{"auto_compaction", MakeBoolDecoder(update.auto_compaction)},
        {"layout", MakeLayoutDecoder(update.layout)},
+       {"attributes", MakeSchemaDecoder(update.added_attributes)},
        {"restoring", MakeBoolDecoder(is_restoring)},
        MakeTargetRecallField(update.target_recall),
        MakeReplicationFactorField(update.replication_factor)},
@@ -378,9 +474,39 @@ absl::StatusOr<WriteRequest> DecodeDeleteRequest(std::string_view body) {
 absl::StatusOr<GetRowsRequest> DecodeGetRequest(std::string_view body) {
   GetRowsRequest request;
   SIVF_RETURN_IF_ERROR(DecodeObject(
-      body, {MakeIdsField(request.ids),
-             {"vector_encoding",
-              MakeChoiceDecoder(request.is_base64, "numbers", "base64")}}));
+      body,
+      {MakeIdsField(request.ids), MakeVectorEncodingField(request.is_base64)}));
+  return request;
+}
+
+absl::StatusOr<std::optional<FilterExpression>> DecodeCountRequest(
+    std::string_view body) {
+  std::optional<FilterExpression> filter;
+  SIVF_RETURN_IF_ERROR(
+      DecodeObject(body, {{"filter", MakeFilterDecoder(filter)}}));
+  return filter;
+}
+
+absl::StatusOr<ScanRequest> DecodeScanRequest(std::string_view body,
+                                              bool& is_base64) {
+  ScanRequest request;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body,
+      {{"filter", MakeFilterDecoder(request.filter)},
+       {"after_id",
+        MakeUint64Decoder([&](RowId id) { request.after_id = id; })},
+       {"limit", MakeIntegerDecoder(request.limit, 1, kMaxRowsPerRequest)},
+       {"include_vectors", MakeBoolDecoder(request.includes_vectors)},
+       MakeVectorEncodingField(is_base64)}));
+  return request;
+}
+
+absl::StatusOr<AliasRequest> DecodeAliasRequest(std::string_view body) {
+  AliasRequest request;
+  SIVF_RETURN_IF_ERROR(DecodeObject(
+      body,
+      {{"collection", MakeStringDecoder(request.collection_name), kRequired},
+       MakeSessionIdField(request.session_id)}));
   return request;
 }
 
@@ -395,20 +521,33 @@ absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,
   }
   uint64_t probe_count = 0;
   uint64_t timeout_ms = options.timeout / 1ms;
-  SIVF_RETURN_IF_ERROR(DecodeObject(
-      body,
-      {{is_batch ? "vectors" : "vector", std::move(queries), kRequired},
-       {"k", MakeIntegerDecoder(options.k, 1, kMaxK)},
-       {"nprobe", MakeIntegerDecoder(probe_count, 1, kMaxUint64)},
-       {"timeout_ms",
-        MakeIntegerDecoder(timeout_ms, 1, kMaxSearchTimeout / 1ms)},
-       {"allow_partial", MakeBoolDecoder(options.allow_partial)},
-       {"routing", MakeChoiceDecoder(options.force_per_segment_routing, "auto",
-                                     "per_segment")},
-       {"precision", MakeChoiceDecoder(options.is_exact, "quantized", "exact")},
-       {"filter", MakeFilterDecoder(request.filter)},
-       {"include_attributes", MakeBoolDecoder(options.includes_attributes)}}));
-  SIVF_RETURN_IF_ERROR(CheckAttributeHitCount(request));
+  HitOptions& hit_options = request.hit_options;
+  std::vector<JsonField> fields = MakeFields(
+      JsonField{is_batch ? "vectors" : "vector", std::move(queries), is_batch},
+      JsonField{"k", MakeIntegerDecoder(options.k, 1, kMaxK)},
+      JsonField{"nprobe", MakeIntegerDecoder(probe_count, 1, kMaxUint64)},
+      JsonField{"timeout_ms",
+                MakeIntegerDecoder(timeout_ms, 1, kMaxSearchTimeout / 1ms)},
+      JsonField{"allow_partial", MakeBoolDecoder(options.allow_partial)},
+      JsonField{"routing", MakeChoiceDecoder(options.force_per_segment_routing,
+                                             "auto", "per_segment")},
+      JsonField{"precision",
+                MakeChoiceDecoder(options.is_exact, "quantized", "exact")},
+      JsonField{"filter", MakeFilterDecoder(request.filter)},
+      JsonField{"include_attributes", MakeAttributeSelectionDecoder(request)},
+      JsonField{"group_by", MakeStringDecoder(hit_options.group_by)},
+      JsonField{"search_after", MakeCursorDecoder(hit_options.search_after)},
+      JsonField{"max_distance", MakeDistanceDecoder(hit_options.max_distance)},
+      JsonField{"id",
+                MakeUint64Decoder([&](RowId id) { hit_options.row_id = id; })});
+  if (is_batch) fields.pop_back();  // A batch has no "id".
+  SIVF_RETURN_IF_ERROR(DecodeObject(body, std::move(fields)));
+  if (!is_batch && request.queries.sizes.empty() &&
+      !hit_options.row_id.has_value()) {
+    return absl::InvalidArgumentError(
+        "the request body lacks the required field 'vector', or 'id' instead");
+  }
+  SIVF_RETURN_IF_ERROR(CheckSearchRequest(request));
   options.probe_count = std::min<uint64_t>(probe_count, kMaxListCount);
   options.timeout = std::chrono::milliseconds(timeout_ms);
   return request;

@@ -49,6 +49,21 @@ struct GetRowsRequest {
 
 absl::StatusOr<GetRowsRequest> DecodeGetRequest(std::string_view body);
 
+// Returns the filter, if any.
+absl::StatusOr<std::optional<FilterExpression>> DecodeCountRequest(
+    std::string_view body);
+
+// Sets `is_base64` to the encoding of the response's vectors.
+absl::StatusOr<ScanRequest> DecodeScanRequest(std::string_view body,
+                                              bool& is_base64);
+
+struct AliasRequest {
+  std::string collection_name;  // Not yet validated.
+  std::optional<std::string> session_id;
+};
+
+absl::StatusOr<AliasRequest> DecodeAliasRequest(std::string_view body);
+
 // Leaves `arrival_time` to the caller.
 absl::StatusOr<SearchRequest> DecodeSearchRequest(std::string_view body,
                                                   bool is_batch);

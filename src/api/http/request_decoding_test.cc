@@ -185,8 +185,9 @@ TEST(RequestDecodingTest, NamesTheRowOfAnInvalidUpsert) {
   EXPECT_THAT(
       DecodeUpsertRequest(R"({"rows":[{"id":1,"vector":[1]},{"id":2}]})"),
       IsError(kInvalid, "rows[1] lacks the required field 'vector'"));
-  EXPECT_THAT(DecodeUpsertRequest(R"({"rows":[{"attributes":{"price":[]}}]})"),
-              IsError(kInvalid, "rows[0].attributes.price is an array"));
+  EXPECT_THAT(
+      DecodeUpsertRequest(R"({"rows":[{"attributes":{"price":[[]]}}]})"),
+      IsError(kInvalid, "rows[0].attributes.price[0] is an array"));
   EXPECT_THAT(DecodeUpsertRequest(R"({"rows":[],"session_id":"s"})"),
               IsError(kInvalid, "both or neither"));
 }

@@ -76,6 +76,12 @@ void AppendValue(std::string& body, bool value) {
   body += value ? "true" : "false";
 }
 
+template <typename Element>
+void AppendValue(std::string& body, const std::vector<Element>& elements) {
+  AppendArray(body, elements.size(),
+              [&](size_t i) { AppendValue(body, elements[i]); });
+}
+
 void AppendAttributeObject(std::string& body, std::string_view record) {
   body += '{';
   for (std::string_view separator;
@@ -93,6 +99,31 @@ void AppendAttributeObject(std::string& body, std::string_view record) {
 void AppendAttributes(std::string& body, std::string_view record) {
   body += R"(,"attributes":)";
   AppendAttributeObject(body, record);
+}
+
+void AppendVector(std::string& body, std::span<const float> vector,
+                  bool is_base64) {
+  if (is_base64) {
+    const std::string_view bytes = ViewAsBytes(vector);
+    Append(body, "\"", absl::Base64Escape({bytes.data(), bytes.size()}), "\"");
+  } else {
+    AppendArray(body, vector.size(),
+                [&](size_t i) { AppendFloat(body, vector[i]); });
+  }
+}
+
+// Omits the vectors of `rows` that have no values.
+void AppendRows(std::string& body, const RowBatch& rows, bool is_base64) {
+  AppendArray(body, rows.ids.size(), [&](size_t row_index) {
+    Append(body, R"({"id":")", rows.ids[row_index], "\"");
+    if (!rows.values.empty()) {
+      body += R"(,"vector":)";
+      AppendVector(body, rows.GetVectors().GetRow(row_index), is_base64);
+    }
+    AppendAttributes(body,
+                     GetAttributeRecord(rows.attribute_records, row_index));
+    body += '}';
+  });
 }
 
 void AppendSearchResult(std::string& body, const SearchResult& result,
@@ -283,6 +314,10 @@ json::object ConvertRecovery(const CollectionRecovery& recovery) {
   return object;
 }
 
+json::object ConvertAlias(const AliasDescription& alias) {
+  return {{"alias", alias.alias}, {"collection", alias.collection_name}};
+}
+
 json::object ConvertJob(const JobDescription& job) {
   json::object object = {{"job_id", job.job_id},
                          {"collection", job.collection_name},
@@ -348,22 +383,25 @@ std::string EncodeSearchResults(std::span<const SearchResult> results,
 
 std::string EncodeRows(const RowBatch& rows, bool is_base64) {
   std::string body = R"({"rows":)";
-  AppendArray(body, rows.ids.size(), [&](size_t row_index) {
-    const std::span<const float> vector = rows.GetVectors().GetRow(row_index);
-    Append(body, R"({"id":")", rows.ids[row_index], R"(","vector":)");
-    if (is_base64) {
-      const std::string_view bytes = ViewAsBytes(vector);
-      Append(body, "\"", absl::Base64Escape({bytes.data(), bytes.size()}),
-             "\"");
-    } else {
-      AppendArray(body, vector.size(),
-                  [&](size_t i) { AppendFloat(body, vector[i]); });
-    }
-    AppendAttributes(body,
-                     GetAttributeRecord(rows.attribute_records, row_index));
-    body += '}';
-  });
+  AppendRows(body, rows, is_base64);
   body += '}';
+  return body;
+}
+
+std::string EncodeScanPage(const ScanPage& page, bool is_base64) {
+  std::string body = R"({"rows":)";
+  AppendRows(body, page.rows, is_base64);
+  if (page.next_after_id.has_value()) {
+    Append(body, R"(,"next_after_id":")", *page.next_after_id, "\"");
+  }
+  Append(body, R"(,"snapshot_version":")", page.snapshot_version, R"("})");
+  return body;
+}
+
+std::string EncodeRowCount(const RowCount& count) {
+  std::string body;
+  Append(body, R"({"row_count":)", count.row_count, R"(,"snapshot_version":")",
+         count.snapshot_version, R"("})");
   return body;
 }
 
@@ -427,6 +465,15 @@ std::string EncodeNodeAssignments(const NodeAssignments& assignments) {
 
 std::string EncodeCollectionNames(const std::vector<std::string>& names) {
   return json::serialize(json::object{{"collections", ConvertStrings(names)}});
+}
+
+std::string EncodeAlias(const AliasDescription& alias) {
+  return json::serialize(ConvertAlias(alias));
+}
+
+std::string EncodeAliases(const std::vector<AliasDescription>& aliases) {
+  return json::serialize(
+      json::object{{"aliases", ConvertArray(aliases, ConvertAlias)}});
 }
 
 std::string EncodeJob(const JobDescription& job) {

@@ -27,6 +27,9 @@ std::string EncodeSearchResults(std::span<const SearchResult> results,
 // Prints each component so that it is exact as a float32 and as a float64.
 std::string EncodeRows(const RowBatch& rows, bool is_base64);
 
+std::string EncodeScanPage(const ScanPage& page, bool is_base64);
+std::string EncodeRowCount(const RowCount& count);
+
 // Returns the JSON object of a row's attributes.
 std::string EncodeAttributes(std::string_view record);
 
@@ -38,6 +41,8 @@ std::string EncodeCollectionIdentity(const CollectionIdentity& identity);
 std::string EncodeCollection(const CollectionDescription& collection);
 std::string EncodeNodeAssignments(const NodeAssignments& assignments);
 std::string EncodeCollectionNames(const std::vector<std::string>& names);
+std::string EncodeAlias(const AliasDescription& alias);
+std::string EncodeAliases(const std::vector<AliasDescription>& aliases);
 std::string EncodeJob(const JobDescription& job);
 std::string EncodeJobs(const std::vector<JobDescription>& jobs);
 std::string EncodeBackup(const BackupDescription& backup);

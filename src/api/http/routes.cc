@@ -18,7 +18,6 @@
 namespace sivf {
 namespace {
 
-constexpr size_t kMaxCollectionNameBytes = 64;
 constexpr size_t kMaxJobIdBytes = 128;
 constexpr Duration kMaxJobWait = 60s;
 
@@ -41,27 +40,35 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/collections/{name}/delete", kWrite, BindDelete},
     {"POST", "/v1/collections/{name}/get", kRead, BindGet},
     {"POST", "/v1/collections/{name}/search_batch", kRead, BindSearchBatch},
+    {"POST", "/v1/collections/{name}/count", kRead, BindCount},
+    {"POST", "/v1/collections/{name}/scan", kRead, BindScan},
     {"POST", "/v1/collections/{name}/sessions", kWrite, BindCreateSession},
     {"POST", "/v1/collections/{name}/compact", kWrite, BindCompact},
     {"POST", "/v1/collections/{name}/train", kWrite, BindTrain},
     {"POST", "/v1/collections/{name}/recall", kRead, BindMeasureRecall},
     {"POST", "/v1/collections/{name}/imports", kWrite, BindStartImport},
-    {"POST", "/v1/collections/{name}/backups", kWrite, BindStartBackup},
+    {"POST", "/v1/collections/{name}/backups", kRead, BindStartBackup},
     {"GET", "/v1/collections/{name}", kRead, BindDescribeCollection},
     {"GET", "/v1/collections/{name}/id", kRead, BindGetCollectionId},
     {"PUT", "/v1/collections/{name}", kWrite, BindCreateCollection},
     {"PATCH", "/v1/collections/{name}", kWrite, BindUpdateCollection},
     {"DELETE", "/v1/collections/{name}", kWrite, BindDropCollection},
     {"GET", "/v1/collections", kRead, BindListCollections},
+    {"GET", "/v1/aliases", kRead, BindListAliases},
+    {"GET", "/v1/aliases/{alias}", kRead, BindGetAlias},
+    {"PUT", "/v1/aliases/{alias}", kWrite, BindSetAlias},
+    {"DELETE", "/v1/aliases/{alias}", kWrite, BindDeleteAlias},
+    {"POST", "/v1/aliases/{alias}/sessions", kWrite, BindOpenAliasSession},
     {"GET", "/v1/jobs", kRead, BindListJobs, "collection"},
     {"GET", "/v1/jobs/{job_id}", kRead, BindDescribeJob, "wait_ms"},
-    {"DELETE", "/v1/jobs/{job_id}", kWrite, BindCancelJob},
-    {"POST", "/v1/jobs/{job_id}/renew", kWrite, BindRenewJob},
+    // A read-only key may use these two only for a backup.
+    {"DELETE", "/v1/jobs/{job_id}", kRead, BindCancelJob},
+    {"POST", "/v1/jobs/{job_id}/renew", kRead, BindRenewJob},
     {"PUT", "/v1/jobs/{job_id}/parts/{index}", kWrite, BindAddRowPart},
     {"PUT", "/v1/jobs/{job_id}/centroid_parts/{index}", kWrite,
      BindAddCentroidPart},
-    {"GET", "/v1/jobs/{job_id}/parts/{index}", kWrite, BindReadRowPart},
-    {"GET", "/v1/jobs/{job_id}/centroid_parts/{index}", kWrite,
+    {"GET", "/v1/jobs/{job_id}/parts/{index}", kRead, BindReadRowPart},
+    {"GET", "/v1/jobs/{job_id}/centroid_parts/{index}", kRead,
      BindReadCentroidPart},
     {"POST", "/v1/jobs/{job_id}/commit", kWrite, BindCommitImport},
     {"POST", "/v1/cluster/node_state", kWrite, BindSetNodeState},
@@ -107,7 +114,7 @@ std::optional<PathParameters> MatchPath(std::string_view pattern,
   while (!pattern.empty() && !path.empty()) {
     const std::string_view expected = ConsumeUntil(pattern, '/');
     const std::string_view segment = ConsumeUntil(path, '/');
-    if (expected == "{name}") {
+    if (expected == "{name}" || expected == "{alias}") {
       parameters.name = segment;
     } else if (expected == "{job_id}") {
       parameters.job_id = segment;
@@ -174,16 +181,50 @@ absl::Status CheckContentEncoding(const ApiRequest& request) {
                       QuoteText(encoding)));
 }
 
+// Returns whether the route changes a collection, a job or the cluster, apart
+// from the frequent calls that carry or read rows.
+bool IsAdministrative(const Route& route) {
+  constexpr auto kFrequentCalls =
+      std::to_array({BindUpsert, BindDelete, BindCreateSession, BindAddRowPart,
+                     BindAddCentroidPart});
+  if (route.permission != kWrite) {
+    return route.bind == BindStartBackup || route.bind == BindCancelJob;
+  }
+  return std::ranges::find(kFrequentCalls, route.bind) == kFrequentCalls.end();
+}
+
+// The lists and the calls of jobs check the caller's scope themselves.
+absl::StatusOr<Caller> AuthorizeRoute(const Route& route,
+                                      const PathParameters& parameters,
+                                      std::string_view token,
+                                      const ApiKeys& keys) {
+  constexpr auto kListCalls =
+      std::to_array({BindListCollections, BindListAliases, BindListJobs,
+                     BindDescribeCluster});
+  if (route.permission == kPublic) return Caller();
+  SIVF_ASSIGN_OR_RETURN(Caller caller, keys.Authenticate(token));
+  SIVF_RETURN_IF_ERROR(caller.CheckPermission(route.permission));
+  if (parameters.name.has_value()) {
+    SIVF_RETURN_IF_ERROR(caller.CheckScope(*parameters.name));
+  } else if (!parameters.job_id.has_value() &&
+             std::ranges::find(kListCalls, route.bind) == kListCalls.end()) {
+    SIVF_RETURN_IF_ERROR(caller.CheckUnlimitedScope());
+  }
+  return caller;
+}
+
 BoundCall BindRoute(const Route& route, const PathParameters& parameters,
-                    std::string_view query, const ApiRequest& request,
-                    const ApiKeys& keys) {
-  SIVF_RETURN_IF_ERROR(
-      keys.CheckAccess(request.bearer_token, route.permission));
+                    std::string_view path, std::string_view query,
+                    const ApiRequest& request, const ApiKeys& keys) {
+  SIVF_ASSIGN_OR_RETURN(
+      const Caller caller,
+      AuthorizeRoute(route, parameters, request.bearer_token, keys));
   SIVF_RETURN_IF_ERROR(CheckContentEncoding(request));
   CallArguments arguments{.body = request.body,
                           .query = query,
                           .arrival_time = request.arrival_time,
-                          .certificates = request.certificates};
+                          .certificates = request.certificates,
+                          .caller = caller};
   if (parameters.name.has_value()) {
     SIVF_RETURN_IF_ERROR(ValidateCollectionName(*parameters.name));
     arguments.name = *parameters.name;
@@ -200,7 +241,12 @@ BoundCall BindRoute(const Route& route, const PathParameters& parameters,
                        std::numeric_limits<uint32_t>::max() - 1));
   }
   SIVF_RETURN_IF_ERROR(ParseQueryString(route, arguments));
-  return route.bind(std::move(arguments));
+  caller.LogCall(route.method, path, IsAdministrative(route));
+  SIVF_ASSIGN_OR_RETURN(ServiceCall call, route.bind(std::move(arguments)));
+  if (!parameters.job_id.has_value()) return call;
+  return AddJobAccessCheck(std::move(call), caller,
+                           std::string(*parameters.job_id),
+                           /*changes_job=*/route.method != "GET");
 }
 
 }  // namespace
@@ -214,7 +260,8 @@ ServiceCall RouteRequest(const ApiRequest& request, const ApiKeys& keys) {
         MatchPath(route.pattern, path);
     if (!parameters.has_value()) continue;
     if (route.method == request.method) {
-      BoundCall call = BindRoute(route, *parameters, query, request, keys);
+      BoundCall call =
+          BindRoute(route, *parameters, path, query, request, keys);
       return call.ok() ? *std::move(call)
                        : MakeFixedCall(MakeErrorResponse(call.status()));
     }
@@ -262,20 +309,6 @@ ApiResponse MakeBodyLimitResponse() {
       .status_code = 413,
       .body = EncodeError(absl::InvalidArgumentError(absl::StrFormat(
           "the request body exceeds the limit of %d bytes", kMaxBodyBytes)))};
-}
-
-absl::Status ValidateCollectionName(std::string_view name) {
-  const auto is_valid = [](char character) {
-    return absl::ascii_isalnum(character) || character == '_' ||
-           character == '-';
-  };
-  if (!name.empty() && name.size() <= kMaxCollectionNameBytes &&
-      std::ranges::all_of(name, is_valid)) {
-    return absl::OkStatus();
-  }
-  return absl::InvalidArgumentError(absl::StrFormat(
-      "the collection name %s does not match [A-Za-z0-9_-]{1,%d}",
-      QuoteText(name), kMaxCollectionNameBytes));
 }
 
 }  // namespace sivf

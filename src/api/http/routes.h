@@ -66,7 +66,4 @@ ApiResponse MakeErrorResponse(const absl::Status& error);
 // Returns the response for a body of more than kMaxBodyBytes.
 ApiResponse MakeBodyLimitResponse();
 
-// Returns InvalidArgument unless `name` matches [A-Za-z0-9_-]{1,64}.
-absl::Status ValidateCollectionName(std::string_view name);
-
 }  // namespace sivf

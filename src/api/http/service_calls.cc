@@ -1,17 +1,17 @@
 #include "api/http/service_calls.h"
 
-#include <type_traits>
 #include <utility>
 #include <vector>
 
 #include "absl/strings/match.h"
 #include "absl/time/clock.h"
 #include "api/http/attribute_decoding.h"
+#include "api/http/call_builders.h"
 #include "api/http/metrics_encoding.h"
 #include "api/http/request_decoding.h"
 #include "api/http/response_encoding.h"
 #include "api/http/static_files.h"
-#include "api/result_size.h"
+#include "api/scoped_calls.h"
 #include "api/search_deadline.h"
 #include "service/expired_job.h"
 
@@ -20,61 +20,6 @@ namespace {
 
 // Any duration is correct; it only sets how often a waiting call wakes.
 constexpr Duration kJobPollInterval = 10s;
-
-template <typename T, typename Encode>
-Reply MakeReply(absl::StatusOr<T> result, Encode encode) {
-  const bool is_large = IsLargeResult(result);
-  const size_t refusable_bytes = is_large ? EstimateRefusableBytes(result) : 0;
-  return {
-      [result = std::move(result),
-       encode](Duration server_time) -> ApiResponse {
-        if (!result.ok()) return MakeErrorResponse(result.status());
-        if constexpr (std::is_invocable_v<Encode, T, Duration>) {
-          return {.body = encode(*result, server_time)};
-        } else if constexpr (std::is_invocable_r_v<ApiResponse, Encode, T>) {
-          return encode(*result);
-        } else {
-          return {.body = encode(*result)};
-        }
-      },
-      is_large, refusable_bytes};
-}
-
-// `invoke` takes the Service and returns a Service::Result<T>. `encode` takes
-// the T, optionally with the server time, and returns the response body,
-// or the whole response if that is not JSON.
-template <typename Invoke, typename Encode>
-ServiceCall MakeCall(Invoke invoke, Encode encode) {
-  return [invoke = std::move(invoke), encode](EventLoop& loop, Service& service,
-                                              ReplyCallback callback) mutable {
-    Spawn(loop, invoke(service),
-          [encode, callback = std::move(callback)](auto result) mutable {
-            callback(MakeReply(std::move(result), encode));
-          });
-  };
-}
-
-template <typename T>
-Task<T> MakeReadyTask(T value) {
-  co_return value;
-}
-
-// Yields the response body `body` if `task` succeeds.
-Service::Result<std::string> YieldOnSuccess(Task<absl::Status> task,
-                                            std::string body) {
-  SIVF_CO_RETURN_IF_ERROR(co_await task);
-  co_return body;
-}
-
-// For an `invoke` that returns a Task<absl::Status>.
-template <typename Invoke>
-ServiceCall MakeStatusCall(Invoke invoke, std::string body = "{}") {
-  return MakeCall(
-      [invoke = std::move(invoke), body](Service& service) mutable {
-        return YieldOnSuccess(invoke(service), std::move(body));
-      },
-      [](const std::string& encoded) { return encoded; });
-}
 
 std::string EncodeJobId(std::string_view job_id) {
   return EncodeStringField("job_id", job_id);
@@ -183,6 +128,24 @@ ServiceCall MakeFixedCall(ApiResponse response) {
       };
 }
 
+ServiceCall AddJobAccessCheck(ServiceCall call, Caller caller,
+                              std::string job_id, bool changes_job) {
+  const bool requires_backup =
+      changes_job && !caller.HasPermission(Permission::kWrite);
+  if (caller.GetScope().empty() && !requires_backup) return call;
+  return [call = std::move(call), caller = std::move(caller),
+          job_id = std::move(job_id),
+          requires_backup](EventLoop& loop, Service& service,
+                           ReplyCallback callback) mutable {
+    Spawn(loop, CheckJobAccess(service, caller, job_id, requires_backup),
+          [&loop, &service, call = std::move(call),
+           callback = std::move(callback)](const absl::Status& status) mutable {
+            if (!status.ok()) call = MakeFixedCall(MakeErrorResponse(status));
+            call(loop, service, std::move(callback));
+          });
+  };
+}
+
 BoundCall BindLiveness(CallArguments /*arguments*/) {
   return MakeStatusCall(
       [](Service& /*service*/) { return MakeReadyTask(absl::OkStatus()); });
@@ -222,11 +185,13 @@ BoundCall BindDashboardFile(CallArguments arguments) {
 
 BoundCall BindDescribeCluster(CallArguments arguments) {
   return MakeCall(
-      [certificates = arguments.certificates](Service& service) {
+      [certificates = arguments.certificates,
+       caller = arguments.caller](Service& service) {
         absl::StatusOr<ClusterDescription> cluster = service.DescribeCluster();
         if (cluster.ok()) {
           cluster->certificate_warnings =
               ListCertificateWarnings(certificates, absl::Now());
+          RemoveOtherCollections(caller, *cluster);
         }
         return MakeReadyTask(std::move(cluster));
       },
@@ -243,9 +208,12 @@ BoundCall BindRecoverCluster(CallArguments arguments) {
       EncodeRecoveries);
 }
 
-BoundCall BindListCollections(CallArguments /*arguments*/) {
-  return MakeCall([](Service& service) { return service.ListCollections(); },
-                  EncodeCollectionNames);
+BoundCall BindListCollections(CallArguments arguments) {
+  return MakeCall(
+      [caller = arguments.caller](Service& service) {
+        return ListCollectionsInScope(service, caller);
+      },
+      EncodeCollectionNames);
 }
 
 BoundCall BindCreateCollection(CallArguments arguments) {
@@ -363,6 +331,31 @@ BoundCall BindGet(CallArguments arguments) {
       });
 }
 
+BoundCall BindCount(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(std::optional<FilterExpression> filter,
+                        DecodeCountRequest(arguments.body));
+  return MakeCall(
+      [name = std::move(arguments.name),
+       filter = std::move(filter)](Service& service) mutable {
+        return service.CountRows(std::move(name), std::move(filter));
+      },
+      EncodeRowCount);
+}
+
+BoundCall BindScan(CallArguments arguments) {
+  bool is_base64 = false;
+  SIVF_ASSIGN_OR_RETURN(ScanRequest request,
+                        DecodeScanRequest(arguments.body, is_base64));
+  return MakeCall(
+      [name = std::move(arguments.name),
+       request = std::move(request)](Service& service) mutable {
+        return service.ScanRows(std::move(name), std::move(request));
+      },
+      [is_base64](const ScanPage& page) {
+        return EncodeScanPage(page, is_base64);
+      });
+}
+
 BoundCall BindSearch(CallArguments arguments) {
   return BindQueries(
       std::move(arguments), /*is_batch=*/false,
@@ -465,6 +458,9 @@ BoundCall BindReadCentroidPart(CallArguments arguments) {
 }
 
 BoundCall BindListJobs(CallArguments arguments) {
+  SIVF_RETURN_IF_ERROR(arguments.name.empty()
+                           ? arguments.caller.CheckUnlimitedScope()
+                           : arguments.caller.CheckScope(arguments.name));
   return MakeCall([name = arguments.name](
                       Service& service) { return service.ListJobs(name); },
                   EncodeJobs);

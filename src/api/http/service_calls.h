@@ -17,12 +17,18 @@ struct CallArguments {
   std::string_view query;  // The target's text after the question mark.
   MonotonicTime arrival_time;
   std::span<const CertificateExpiry> certificates;
+  Caller caller;
 };
 
 using BoundCall = absl::StatusOr<ServiceCall>;
 
 // Returns a call that replies with `response` and does not use the service.
 ServiceCall MakeFixedCall(ApiResponse response);
+
+// Returns a call that replies with PermissionDenied unless the job is in the
+// scope of `caller`. A read-only key that `changes_job` also requires a backup.
+ServiceCall AddJobAccessCheck(ServiceCall call, Caller caller,
+                              std::string job_id, bool changes_job);
 
 BoundCall BindSetNodeState(CallArguments arguments);
 BoundCall BindOpenNodeSession(CallArguments arguments);
@@ -41,10 +47,18 @@ BoundCall BindDescribeCollection(CallArguments arguments);
 BoundCall BindUpdateCollection(CallArguments arguments);
 BoundCall BindDropCollection(CallArguments arguments);
 
+BoundCall BindListAliases(CallArguments arguments);
+BoundCall BindOpenAliasSession(CallArguments arguments);
+BoundCall BindSetAlias(CallArguments arguments);
+BoundCall BindGetAlias(CallArguments arguments);
+BoundCall BindDeleteAlias(CallArguments arguments);
+
 BoundCall BindCreateSession(CallArguments arguments);
 BoundCall BindUpsert(CallArguments arguments);
 BoundCall BindDelete(CallArguments arguments);
 BoundCall BindGet(CallArguments arguments);
+BoundCall BindCount(CallArguments arguments);
+BoundCall BindScan(CallArguments arguments);
 BoundCall BindSearch(CallArguments arguments);
 BoundCall BindSearchBatch(CallArguments arguments);
 BoundCall BindMeasureRecall(CallArguments arguments);

@@ -202,15 +202,15 @@ Service::Result<CollectionDescription> Coordinator::CreateCollection(
   return AddCollection(std::move(name), std::move(settings), std::nullopt);
 }
 
-Service::Result<CollectionDescription> Coordinator::AddCollection(
-    std::string name, proto::CollectionSettings settings,
-    std::optional<uint64_t> creation_id, std::string restore_token) {
-  const MonotonicTime deadline = GetRequestDeadline();
+Service::Result<proto::CatalogEntry> Coordinator::AddCatalogEntry(
+    const std::string& name, const proto::CollectionSettings& settings,
+    std::optional<uint64_t> creation_id, const std::string& restore_token,
+    MonotonicTime deadline, bool& is_new) {
   SIVF_CO_RETURN_IF_ERROR(co_await registry_.RefreshCatalog(deadline));
   // Completes an interrupted deletion, which would otherwise occupy the name.
   const absl::Status lookup =
       (co_await registry_.ResolveName(name, deadline)).status();
-  const bool is_new = absl::IsNotFound(lookup);
+  is_new = absl::IsNotFound(lookup);
   if (!is_new) SIVF_CO_RETURN_IF_ERROR(lookup);
   const Catalog::CreationPlanner plan = [&](const ClusterView& view) {
     absl::StatusOr<proto::CatalogEntry> planned =
@@ -226,31 +226,49 @@ Service::Result<CollectionDescription> Coordinator::AddCollection(
   proto::CatalogEntry requested;
   requested.set_name(name);
   FillDefaultSettings(*requested.mutable_initial_settings() = settings);
-  SIVF_CO_ASSIGN_OR_RETURN(const proto::CatalogEntry entry,
-                           co_await directory_.GetCatalog().CreateCollection(
-                               requested, deadline, creation_id, plan));
+  co_return co_await directory_.GetCatalog().CreateCollection(
+      requested, deadline, creation_id, plan);
+}
+
+// A replica that has not yet joined a new log counts as a lost disk, so one
+// real loss would stop the log. Two replicas suffice to serve the log.
+Task<> Coordinator::WaitForNewLog(CollectionId collection_id,
+                                  MonotonicTime deadline) {
+  const auto collection = co_await registry_.ResolveId(collection_id, deadline);
+  if (!collection.ok()) co_return;
+  ReplicatedLog& log = (*collection)->GetLog();
+  const MonotonicTime start_time = context_.loop.GetTime();
+  absl::Status status = co_await log.WaitUntilReplicasRecover(
+      std::min(deadline, start_time + kNewReplicaTimeout));
+  if (!status.ok()) {
+    status = co_await log.WaitUntilSuspensionsEnd(
+        std::min(deadline, start_time + kExclusionTimeout));
+  }
+  status.IgnoreError();
+}
+
+Service::Result<CollectionDescription> Coordinator::AddCollection(
+    std::string name, proto::CollectionSettings settings,
+    std::optional<uint64_t> creation_id, std::string restore_token) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  bool is_new = false;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const proto::CatalogEntry entry,
+      co_await AddCatalogEntry(name, settings, creation_id, restore_token,
+                               deadline, is_new));
+  // An alias whose collection was dropped still occupies its name.
+  if (!entry.initial_settings().alias_target().empty() &&
+      absl::IsNotFound((co_await FollowAlias(name, deadline)).status())) {
+    co_return absl::AlreadyExistsError(
+        absl::StrFormat("'%s' exists as an alias", name));
+  }
   SIVF_CO_ASSIGN_OR_RETURN(CollectionDescription description,
                            co_await DescribeChangedCollection(name));
-  if (is_new) {
-    // A replica that has not yet joined a new log counts as a lost disk, so one
-    // real loss would stop the log. Two replicas suffice to serve the log.
-    const auto collection =
-        co_await registry_.ResolveId(entry.collection_id(), deadline);
-    if (collection.ok()) {
-      ReplicatedLog& log = (*collection)->GetLog();
-      const MonotonicTime start_time = context_.loop.GetTime();
-      absl::Status status = co_await log.WaitUntilReplicasRecover(
-          std::min(deadline, start_time + kNewReplicaTimeout));
-      if (!status.ok()) {
-        status = co_await log.WaitUntilSuspensionsEnd(
-            std::min(deadline, start_time + kExclusionTimeout));
-      }
-      status.IgnoreError();
-    }
-  }
+  if (is_new) co_await WaitForNewLog(entry.collection_id(), deadline);
 
   using google::protobuf::util::MessageDifferencer;
-  const proto::CollectionSettings& expected = requested.initial_settings();
+  proto::CollectionSettings expected = settings;
+  FillDefaultSettings(expected);
   if (!MessageDifferencer::Equals(expected, entry.initial_settings()) &&
       !MessageDifferencer::Equals(expected, description.settings)) {
     co_return absl::AlreadyExistsError(absl::StrFormat(
@@ -266,6 +284,7 @@ Service::Result<CollectionDescription> Coordinator::DescribeCollection(
   const MonotonicTime deadline = GetRequestDeadline();
   std::vector<NodeId> log_node_ids;
   MeasuredRecall recall;
+  std::string collection_name;
   SIVF_CO_ASSIGN_OR_RETURN(
       CollectionDescription description,
       co_await CallWithCollection(
@@ -273,6 +292,7 @@ Service::Result<CollectionDescription> Coordinator::DescribeCollection(
             return ReadFreshSnapshot(
                 fanout_, *collection, deadline,
                 [&](const ReadScope& scope) {
+                  collection_name = collection->GetName();
                   log_node_ids =
                       collection->GetLog().GetStatus().replica_node_ids;
                   recall = recall_sampler_.GetMeasuredRecall(scope.snapshot);
@@ -280,7 +300,7 @@ Service::Result<CollectionDescription> Coordinator::DescribeCollection(
                 },
                 ReadKind::kMetadata);
           }));
-  description.name = std::move(name);
+  description.name = std::move(collection_name);
   description.log_node_ids = std::move(log_node_ids);
   description.recall = recall;
   co_return description;
@@ -295,13 +315,14 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
     settings.set_auto_compaction(*update.auto_compaction);
   }
   settings.set_abandons_restore(update.abandons_restore);
+  *settings.mutable_added_attributes() = update.added_attributes;
   if (update.layout) settings.set_layout(*update.layout);
   if (update.target_recall) settings.set_target_recall(*update.target_recall);
   absl::Status status = absl::AbortedError("the request has timed out");
   while (absl::IsAborted(status) && context_.loop.GetTime() < deadline) {
     if (update.replication_factor) {
       SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
-                               co_await registry_.ResolveName(name, deadline));
+                               co_await FollowAlias(name, deadline));
       // A drain that the next read misses fences the log afterwards. Either
       // that rejects this command, or the drain sees the new factor.
       const LogIndex restart_index =
@@ -333,7 +354,7 @@ Service::Result<std::vector<std::string>> Coordinator::ListCollections() {
       co_await directory_.GetCatalog().ConfirmCompleteness(deadline));
   std::vector<std::string> names;
   for (const auto& [id, collection] : registry_.GetCollections()) {
-    names.push_back(collection->GetName());
+    if (!collection->IsAlias()) names.push_back(collection->GetName());
   }
   std::ranges::sort(names);
   co_return names;
@@ -522,17 +543,22 @@ Service::Result<std::string> Coordinator::CreateEntryHandle(
     command.mutable_submit_job()->set_may_use_reserved_slot(true);
   }
   EntryHandle handle;
-  SIVF_CO_ASSIGN_OR_RETURN(
-      handle.index, co_await CallWithCollection(
-                        name, deadline,
-                        [&](const CollectionPointer& collection) {
-                          handle.collection_id = collection->GetId();
-                          return identity.has_value()
-                                     ? ProposeInSession(*collection, command,
-                                                        *identity, deadline)
-                                     : collection->Propose(command, deadline);
-                        },
-                        CallKind::kWrite));
+  proto::AliasVersion alias_version;
+  const auto propose = [&](const CollectionPointer& collection) {
+    handle.collection_id = collection->GetId();
+    if (!identity.has_value()) return collection->Propose(command, deadline);
+    if (const auto former_id =
+            FindFormerCollectionId(*collection, alias_version, identity)) {
+      handle.collection_id = *former_id;
+      return AnswerFormerSession(*former_id, command, *identity, alias_version,
+                                 deadline);
+    }
+    SetAliasVersion(alias_version, command);
+    return ProposeInSession(*collection, command, *identity, deadline);
+  };
+  SIVF_CO_ASSIGN_OR_RETURN(handle.index, co_await CallWithCollection(
+                                             name, deadline, propose,
+                                             CallKind::kWrite, &alias_version));
   co_return handle.Format();
 }
 

@@ -115,6 +115,10 @@ Task<absl::StatusOr<LogIndex>> Coordinator::ProposeInSession(
         "session_id is not a session of collection '%s'; open a new session",
         collection.GetName()));
   }
+  if (command.has_write_rows()) {
+    SetWriteIdentity(session->index, identity, *command.mutable_write_rows());
+    co_return co_await collection.Propose(command, deadline);
+  }
   command.set_session_id(session->index);
   command.set_sequence_number(identity.sequence_number);
   command.set_nonce(identity.nonce);

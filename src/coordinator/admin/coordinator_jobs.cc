@@ -167,7 +167,9 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
     SIVF_CO_ASSIGN_OR_RETURN(
         const JobReference source,
         co_await ResolveJob(conditions.rank_job_id, deadline));
-    if (source.collection->GetName() != name) {
+    SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
+                             co_await FollowAlias(name, deadline));
+    if (source.collection->GetName() != collection->GetName()) {
       co_return MakeUnknownJobError(conditions.rank_job_id);
     }
     rank_collection_id = source.collection->GetId();
@@ -177,7 +179,7 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
       co_await CreateEntryHandle(name, command);
   if (absl::IsAborted(submitted.status())) {
     SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
-                             co_await registry_.ResolveName(name, deadline));
+                             co_await FollowAlias(name, deadline));
     co_return MakeRunningRestoreError(*collection, conditions.restore_token);
   }
   SIVF_CO_ASSIGN_OR_RETURN(const std::string job_id, std::move(submitted));
@@ -212,7 +214,7 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
   }
   if (status.ok() && conditions.requires_empty) {
     const absl::StatusOr<CollectionDescription> description =
-        co_await DescribeCollection(name);
+        co_await DescribeCollection(job.collection->GetName());
     status = description.status();
     if (description.ok() && description->row_count > 0) {
       status = absl::AlreadyExistsError(
@@ -242,6 +244,11 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   const MonotonicTime deadline = context_.loop.GetTime() + kMaxSearchTimeout;
   SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
                            co_await ResolveJob(part.job_id, deadline));
+  // The part may have an attribute that was just declared on another node.
+  if (!part.rows.attribute_records.empty()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        (co_await job.collection->GetFreshSnapshot(deadline)).status());
+  }
   proto::Command command;
   proto::AddImportPart& addition = *command.mutable_add_import_part();
   addition.set_job_id(job.job_id);
@@ -350,7 +357,7 @@ Service::Result<std::vector<JobDescription>> Coordinator::ListJobs(
     collections = CopyCollections(registry_);
   } else {
     SIVF_CO_ASSIGN_OR_RETURN(collections.emplace_back(),
-                             co_await registry_.ResolveName(name, deadline));
+                             co_await FollowAlias(name, deadline));
   }
   SIVF_CO_RETURN_IF_ERROR(
       co_await RefreshSnapshots(context_.loop, collections, deadline));

@@ -282,6 +282,18 @@ absl::StatusOr<std::pair<RowPosition, RowId>> Segment::GetSortedRow(
   return std::pair(*position, id);
 }
 
+absl::Status Segment::VisitRowsById(
+    RowId min_id, absl::FunctionRef<bool(RowPosition, RowId)> visit) const {
+  size_t index = 0;
+  SearchIdIndex({&min_id, 1}, &index);
+  SIVF_RETURN_IF_ERROR(VerifySearch(min_id, index).status());
+  for (; index < row_count_; ++index) {
+    SIVF_ASSIGN_OR_RETURN(const auto row, GetSortedRow(index));
+    if (!visit(row.first, row.second)) break;
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::optional<RowPosition>> Segment::FindRow(RowId id) const {
   size_t index = 0;
   SearchIdIndex({&id, 1}, &index);

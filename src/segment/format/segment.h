@@ -73,6 +73,11 @@ class Segment {
   absl::Status VisitRowIds(
       absl::FunctionRef<void(RowPosition, RowId)> visit) const;
 
+  // Calls `visit` for the rows from `min_id` by ascending ID, while it returns
+  // true.
+  absl::Status VisitRowsById(
+      RowId min_id, absl::FunctionRef<bool(RowPosition, RowId)> visit) const;
+
   // Returns the attributes, by position.
   const AttributeColumns& GetAttributes() const { return attributes_; }
 

@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "metadata/manifest.h"
 #include "worker/read/attribute_reads.h"
+#include "worker/read/matching_rows.h"
 #include "worker/read/row_lookup.h"
 #include "worker/read/scan_operation.h"
 #include "worker/tasks/wire_rows.h"
@@ -66,11 +67,12 @@ Task<absl::StatusOr<proto::Rows>> FindLiveRows(
     if (!found.ok()) co_return read.ReportCorruption(live, found.status());
     for (const auto& [position, id] : *found) {
       if (!live.IsLive(read.snapshot.changes, position, id)) continue;
-      const auto vector = live.segment->GetVector(position);
-      if (!vector.ok()) co_return read.ReportCorruption(live, vector.status());
       SetAttributeRecord(*rows.mutable_attribute_records(), rows.ids_size(),
                          live.segment->GetAttributes().GetRecord(position));
       rows.add_ids(id);
+      if (request.omits_vectors()) continue;
+      const auto vector = live.segment->GetVector(position);
+      if (!vector.ok()) co_return read.ReportCorruption(live, vector.status());
       rows.mutable_vectors()->append(ViewAsBytes(*vector));
     }
   }
@@ -132,13 +134,23 @@ Task<absl::Status> SegmentReader::RunOperation(
     case proto::ReadSegmentsRequest::kCount:
       co_return co_await StoreResult(row_counter.CountRows(read),
                                      *response.mutable_counts());
-    case proto::ReadSegmentsRequest::kCountMatches:
+    case proto::ReadSegmentsRequest::kCountMatches: {
+      SIVF_CO_ASSIGN_OR_RETURN(
+          const uint64_t count,
+          co_await AwaitOnExecutor(
+              read, CountMatchingRows(read, request.count_matches())));
+      response.set_match_count(count);
+      co_return absl::OkStatus();
+    }
     case proto::ReadSegmentsRequest::kListIds:
+      co_return co_await StoreResult(ListRowIds(read, request.list_ids()),
+                                     *response.mutable_rows());
     case proto::ReadSegmentsRequest::OPERATION_NOT_SET:
       break;
   }
   co_return absl::InvalidArgumentError(
-      "operation is absent, expected scan, look_up or count");
+      "operation is absent, expected scan, look_up, count, count_matches or "
+      "list_ids");
 }
 
 Task<absl::StatusOr<proto::ScanResults>> SegmentReader::Scan(
@@ -173,8 +185,9 @@ Task<absl::StatusOr<proto::Rows>> SegmentReader::LookUpRows(
   const proto::CollectionSettings& settings =
       read.snapshot.manifest->settings();
   const uint64_t result_bytes =
-      request.ids_size() * (GetRowBytes(settings.dimension()) +
-                            GetMaxAttributeRecordBytes(settings.attributes()));
+      request.ids_size() *
+      (GetRowBytes(request.omits_vectors() ? 0 : settings.dimension()) +
+       GetMaxAttributeRecordBytes(settings.attributes()));
   if (result_bytes >= kMaxMessageBytes) {
     co_return absl::InvalidArgumentError(
         absl::StrFormat("the rows of %d IDs exceed the limit of %d bytes",
@@ -184,6 +197,19 @@ Task<absl::StatusOr<proto::Rows>> SegmentReader::LookUpRows(
       const Semaphore::Permit result_permit,
       Reserve(buffer_bytes_, result_bytes, "read buffers"));
   co_return co_await AwaitOnExecutor(read, FindLiveRows(read, request));
+}
+
+Task<absl::StatusOr<proto::Rows>> SegmentReader::ListRowIds(
+    ReadOperation& read, const proto::ListRowIds& request) {
+  constexpr uint64_t kMaxLimit = kMaxMessageBytes / sizeof(RowId) / 2;
+  if (request.limit() == 0 || request.limit() > kMaxLimit) {
+    co_return absl::InvalidArgumentError(absl::StrFormat(
+        "limit is %d, expected 1 to %d", request.limit(), kMaxLimit));
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const Semaphore::Permit result_permit,
+      Reserve(buffer_bytes_, request.limit() * sizeof(RowId), "read buffers"));
+  co_return co_await AwaitOnExecutor(read, ListMatchingRowIds(read, request));
 }
 
 absl::StatusOr<Semaphore::Permit> SegmentReader::Reserve(

@@ -27,6 +27,9 @@ class SegmentReader {
   Task<absl::StatusOr<proto::Rows>> LookUpRows(
       ReadOperation& read, const proto::LookUpRows& request);
 
+  Task<absl::StatusOr<proto::Rows>> ListRowIds(
+      ReadOperation& read, const proto::ListRowIds& request);
+
   absl::StatusOr<Semaphore::Permit> Reserve(Semaphore& budget,
                                             uint64_t byte_count,
                                             std::string_view purpose) const;

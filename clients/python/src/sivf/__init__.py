@@ -18,7 +18,7 @@ from sivf.errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from sivf.types import CollectionInfo, Rows, SearchResult
+from sivf.types import CollectionInfo, Rows, ScanPage, SearchResult
 
 __all__ = [
     "AlreadyExistsError",
@@ -34,6 +34,7 @@ __all__ = [
     "PermissionDeniedError",
     "ResourceExhaustedError",
     "Rows",
+    "ScanPage",
     "SearchResult",
     "SivfError",
     "UnauthenticatedError",

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from sivf._containers import RoundedFraction, convert_value
 from sivf.errors import InvalidArgumentError
-from sivf.types import Attributes, Rows, SearchResult
+from sivf.types import Attributes, Rows, ScanPage, SearchResult
 
 MAX_ROWS_PER_REQUEST = 10_000
 # A quarter of the server's limit, because a large log entry delays the writes behind it.
@@ -83,8 +83,15 @@ def decode_search_result(fields: Mapping[str, Any]) -> SearchResult:
 
 
 def decode_rows(rows: Sequence[Mapping[str, Any]]) -> Rows:
-    vectors = [np.frombuffer(base64.b64decode(row["vector"]), "<f4") for row in rows]
+    vectors = [np.frombuffer(base64.b64decode(row.get("vector", "")), "<f4") for row in rows]
     return Rows(_decode_ids(rows), np.array(vectors, "f4"), [row["attributes"] for row in rows])
+
+
+def decode_scan_page(fields: Mapping[str, Any]) -> ScanPage:
+    rows = concatenate_rows([decode_rows(fields["rows"])])
+    next_after_id = int(fields["next_after_id"]) if "next_after_id" in fields else None
+    version = int(fields["snapshot_version"])
+    return ScanPage(rows.ids, rows.vectors, rows.attributes, next_after_id, version)
 
 
 def concatenate_rows(batches: Sequence[Rows]) -> Rows:

@@ -3,19 +3,19 @@
 import argparse
 import contextlib
 import functools
-import io
-import os
-import signal
 import sys
 from collections.abc import Callable
 from pathlib import Path
 from typing import get_args
 
-from sivf._key_file import read_api_key
+from sivf._command_line import (
+    add_client_options,
+    create_client,
+    get_progress_interval_s,
+    run_command,
+)
 from sivf._state_path import reserve_state_path
 from sivf._validation import make_collection_path
-from sivf.client import Client
-from sivf.errors import SivfError, UnauthenticatedError
 from sivf.types import AttributeType, Metric
 
 try:
@@ -27,16 +27,12 @@ except ModuleNotFoundError as error:
 
 DESCRIPTION = """Imports .npy, Parquet or HDF5 vectors, and returns when they are searchable.
 It publishes all rows or none. Repeat an interrupted command to resume it."""
-# For a log file instead of a terminal.
-LOGGED_PROGRESS_INTERVAL_S = 10
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="sivf-import", description=DESCRIPTION)
     add = parser.add_argument
-    endpoint = os.environ.get("SIVF_ENDPOINT")
     add("files", nargs="+", metavar="FILE", help="a vector file, or a directory tree of them")
-    add("--endpoint", action="append", required=not endpoint, help="default: $SIVF_ENDPOINT")
     add("--collection", required=True, help="created if absent")
     add(
         "--metadata",
@@ -68,11 +64,9 @@ def parse_arguments() -> argparse.Namespace:
     add("--segment-rows", type=int, help="maximum rows per segment")
     add("--max-part-rows", type=int, help="maximum rows per request")
     add("--state-file", type=Path, help="default: sivf-import-COLLECTION.json")
-    add("--ca-file", help="default: $SIVF_CA_FILE")
-    add("--api-key-file", type=Path, help="default: the key in $SIVF_API_KEY")
-    add("--insecure", action="store_true", help="allow sending the key to a remote http:// URL")
+    add("--job", help="an import job that was opened before the files were exported")
+    add_client_options(parser)
     arguments = parser.parse_args()
-    arguments.endpoint = ",".join(arguments.endpoint or [endpoint or ""])
     if arguments.attributes is not None:
         names = ",".join(arguments.attributes).split(",")
         arguments.attributes = list(filter(None, map(str.strip, names)))
@@ -100,7 +94,7 @@ class ProgressDisplay:
                 initial=progress.row_count,
                 unit=" rows",
                 miniters=0,
-                mininterval=0.1 if sys.stderr.isatty() else LOGGED_PROGRESS_INTERVAL_S,
+                mininterval=get_progress_interval_s(),
                 bar_format="{desc} [{elapsed}{postfix}]" if progress.stage == "building" else None,
             )
         self._bar.set_postfix_str(progress.step, refresh=False)
@@ -144,12 +138,9 @@ def import_files(arguments: argparse.Namespace, state_file: Path) -> None:
         allow_repeated_ids=arguments.allow_repeated_ids,
         state_file=state_file,
         report_progress=display.show_progress,
+        job_id=arguments.job,
     )
-    api_key = arguments.api_key_file and read_api_key(arguments.api_key_file)
-    client = Client(
-        arguments.endpoint, api_key=api_key, ca_file=arguments.ca_file, insecure=arguments.insecure
-    )
-    with client, contextlib.closing(display):
+    with create_client(arguments) as client, contextlib.closing(display):
         dataset = import_dataset(client, arguments.collection, get_dataset, options)
     ids = f"column {dataset.id_column!r}" if dataset.id_column else dataset.first_id or 0
     print(
@@ -159,17 +150,7 @@ def import_files(arguments: argparse.Namespace, state_file: Path) -> None:
 
 
 def main() -> None:
-    # Python sets a stream to None if its descriptor is closed.
-    sys.stderr = sys.stderr or io.StringIO()
-    arguments = parse_arguments()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        run_import(arguments)
-    except (SivfError, OSError, KeyboardInterrupt) as error:
-        if isinstance(error, UnauthenticatedError):
-            error.add_note("Set --api-key-file or $SIVF_API_KEY, and --ca-file or $SIVF_CA_FILE.")
-        message = f"error: {str(error) or 'the import was interrupted'}"
-        sys.exit("\n".join([message, *getattr(error, "__notes__", ())]))
+    run_command("import", parse_arguments, run_import)
 
 
 if __name__ == "__main__":

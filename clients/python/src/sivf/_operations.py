@@ -1,23 +1,32 @@
 """The calls of the API as operations: batching, write sessions and waiting for jobs."""
 
 import itertools
+import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Unpack, cast
+from typing import Any, SupportsIndex, Unpack, cast
 
 from sivf import _encoding as encoding
 from sivf import _validation as validation
 from sivf._dispatcher import DEFAULT_SERVER_TIMEOUT_S, INVALID_SESSION_SUFFIX, Dispatcher, Operation
 from sivf._filters import convert_filter
 from sivf._process import ProcessIdentity, generate_write_nonce, get_process_identity
-from sivf.errors import InvalidArgumentError, NotFoundError, SivfError, decode_error
+from sivf.errors import (
+    AlreadyExistsError,
+    InvalidArgumentError,
+    NotFoundError,
+    SivfError,
+    decode_error,
+)
 from sivf.types import (
     AttributeRows,
     CollectionInfo,
     CollectionSettings,
+    Filter,
     Ids,
     MutableSettings,
     Rows,
+    ScanPage,
     SearchOptions,
     SearchResult,
     Vectors,
@@ -26,6 +35,7 @@ from sivf.types import (
 MAX_QUERIES_PER_REQUEST = 1024
 # The server's limit with `include_attributes`. It also bounds the size of other responses.
 MAX_HITS_PER_REQUEST = 102_400
+MAX_SELECTED_HITS_PER_REQUEST = 25_600  # With `group_by` or `search_after`.
 # Bounds a response to about 80 MB at the largest dimension.
 MAX_IDS_PER_GET = 1000
 MAX_SEARCH_TIMEOUT_MS = 60_000
@@ -33,6 +43,9 @@ DEFAULT_SEARCH_TIMEOUT_MS = 1000
 DEFAULT_BATCH_SEARCH_TIMEOUT_MS = 10_000
 JOB_POLL_INTERVAL_MS = 1000
 MAX_SESSIONS_PER_WRITE = 4
+ALIASES_PATH = "/v1/aliases"
+# Ends the message after which no attempt of a write through an alias was or will be applied.
+FENCED_SESSION_SUFFIX = f"the alias names now; {INVALID_SESSION_SUFFIX}"
 
 
 class ClusterOperations:
@@ -47,21 +60,61 @@ class ClusterOperations:
         encoding.encode_fields(fields)  # Invalid input sends no request.
         for remaining_count in reversed(range(MAX_SESSIONS_PER_WRITE)):
             # The session keeps a delayed or repeated attempt from outliving a drop.
-            session_id = yield from self._open_creation_session(path)
+            session_id = yield from self._open_session(path, {"for_creation": True})
             body = encoding.encode_fields({**fields, "session_id": session_id})
-            try:
-                yield from self.dispatcher.call("PUT", path, body)
-            except SivfError as error:
-                is_invalid = str(error).endswith(INVALID_SESSION_SUFFIX)
-                if not is_invalid or error.outcome_unknown or remaining_count == 0:
-                    raise
-            else:
+            if (yield from self._put_in_session(path, body, remaining_count > 0)):
                 return
 
     def drop_collection(self, name: str) -> Operation[None]:
         """Deletes a collection and its rows. Raises NotFoundError if it does not exist."""
-        path = validation.make_collection_path(name)
-        # The session keeps a delayed or repeated attempt from dropping a recreated collection.
+        yield from self._delete_in_session(validation.make_collection_path(name))
+
+    def list_collections(self) -> Operation[list[str]]:
+        """Returns the names of the collections."""
+        response = yield from self.dispatcher.call("GET", "/v1/collections")
+        return list(response["collections"])
+
+    def set_alias(self, alias: str, collection: str) -> Operation[None]:
+        """Creates or changes an alias. Once this returns, every node resolves it anew."""
+        path = validation.make_collection_path(alias, ALIASES_PATH)
+        for remaining_count in reversed(range(MAX_SESSIONS_PER_WRITE)):
+            # The session keeps a delayed or repeated attempt from undoing a later change.
+            session_id = yield from self._open_session(path, {})
+            body = encoding.encode_fields({"collection": collection, "session_id": session_id})
+            if (yield from self._put_in_session(path, body, remaining_count > 0)):
+                return
+
+    def get_alias(self, alias: str) -> Operation[str]:
+        """Returns the name of the alias's collection."""
+        path = validation.make_collection_path(alias, ALIASES_PATH)
+        return str((yield from self.dispatcher.call("GET", path))["collection"])
+
+    def delete_alias(self, alias: str) -> Operation[None]:
+        """Keeps the collection. Raises NotFoundError if the alias does not exist."""
+        yield from self._delete_in_session(validation.make_collection_path(alias, ALIASES_PATH))
+
+    def list_aliases(self) -> Operation[dict[str, str]]:
+        """Returns the collection of each alias."""
+        response = yield from self.dispatcher.call("GET", ALIASES_PATH)
+        return {entry["alias"]: entry["collection"] for entry in response["aliases"]}
+
+    def describe_cluster(self) -> Operation[dict[str, Any]]:
+        """Returns one node's view of the nodes and collections."""
+        return dict((yield from self.dispatcher.call("GET", "/v1/cluster")))
+
+    def _put_in_session(self, path: str, body: bytes, may_repeat: bool) -> Operation[bool]:
+        """Returns false if the caller should repeat the request with a new session."""
+        try:
+            yield from self.dispatcher.call("PUT", path, body)
+        except SivfError as error:
+            is_invalid = str(error).endswith(INVALID_SESSION_SUFFIX)
+            if not is_invalid or error.outcome_unknown or not may_repeat:
+                raise
+            return False
+        return True
+
+    def _delete_in_session(self, path: str) -> Operation[None]:
+        # The session keeps a delayed or repeated attempt from deleting a successor of that name.
         session = yield from self.dispatcher.call("POST", f"{path}/sessions", b"{}")
         body = encoding.encode_fields({"session_id": session["session_id"]})
         try:
@@ -70,21 +123,12 @@ class ClusterOperations:
             if not error.outcome_unknown:
                 raise
 
-    def list_collections(self) -> Operation[list[str]]:
-        """Returns the names of the collections."""
-        response = yield from self.dispatcher.call("GET", "/v1/collections")
-        return list(response["collections"])
-
-    def describe_cluster(self) -> Operation[dict[str, Any]]:
-        """Returns one node's view of the nodes and collections."""
-        return dict((yield from self.dispatcher.call("GET", "/v1/cluster")))
-
-    def _open_creation_session(self, path: str) -> Operation[str]:
-        body = encoding.encode_fields({"for_creation": True})
+    def _open_session(self, path: str, fields: Mapping[str, object]) -> Operation[str]:
+        body = encoding.encode_fields(fields)
         try:
             response = yield from self.dispatcher.call("POST", f"{path}/sessions", body)
         except SivfError as error:
-            error.outcome_unknown = False  # The creation has not been sent.
+            error.outcome_unknown = False  # The change has not been sent.
             raise
         return str(response["session_id"])
 
@@ -182,6 +226,24 @@ class CollectionOperations:
         yield from self._check_collection_id(collection_id)
         return encoding.concatenate_rows(batches)
 
+    def count(self, filter: Filter | None = None) -> Operation[int]:
+        """Returns the exact number of rows that match `filter`, or of all rows."""
+        response = yield from self._post("count", _convert_filter_field(filter))
+        return int(response["row_count"])
+
+    def scan(
+        self,
+        filter: Filter | None = None,
+        *,
+        after_id: SupportsIndex | None = None,
+        limit: int = 100,
+        include_vectors: bool = False,
+    ) -> Operation[ScanPage]:
+        """Returns the first `limit` matching rows whose ID is greater than `after_id`."""
+        fields = _convert_filter_field(filter) | {"after_id": after_id, "limit": limit}
+        fields |= {"include_vectors": include_vectors, "vector_encoding": "base64"}
+        return encoding.decode_scan_page((yield from self._post("scan", fields)))
+
     def search(
         self, vector: Vectors, k: int = 10, **options: Unpack[SearchOptions]
     ) -> Operation[SearchResult]:
@@ -192,6 +254,15 @@ class CollectionOperations:
         response = yield from self._post("search", fields, _get_server_timeout_s(fields))
         return encoding.decode_search_result(response)
 
+    def search_by_id(
+        self, row_id: SupportsIndex, k: int = 10, **options: Unpack[SearchOptions]
+    ) -> Operation[SearchResult]:
+        """Returns the `k` other rows nearest to a row. Raises NotFoundError if that is absent."""
+        fields = _convert_search_options(options, DEFAULT_SEARCH_TIMEOUT_MS)
+        fields |= {"id": validation.convert_ids([row_id])[0], "k": k}
+        response = yield from self._post("search", fields, _get_server_timeout_s(fields))
+        return encoding.decode_search_result(response)
+
     def search_batch(
         self, vectors: Vectors, k: int = 10, **options: Unpack[SearchOptions]
     ) -> Operation[list[SearchResult]]:
@@ -199,7 +270,9 @@ class CollectionOperations:
         matrix = validation.convert_vectors(vectors)
         fields = _convert_search_options(options, DEFAULT_BATCH_SEARCH_TIMEOUT_MS)
         hit_count = validation.convert_positive_number("k", k)
-        batch_size = int(max(1, min(MAX_QUERIES_PER_REQUEST, MAX_HITS_PER_REQUEST / hit_count)))
+        skips_hits = "group_by" in fields or "search_after" in fields
+        max_hit_count = MAX_SELECTED_HITS_PER_REQUEST if skips_hits else MAX_HITS_PER_REQUEST
+        batch_size = int(max(1, min(MAX_QUERIES_PER_REQUEST, max_hit_count / hit_count)))
         results: list[SearchResult] = []
         collection_id = (yield from self._get_collection_id()) if len(matrix) > batch_size else None
         for begin in range(0, len(matrix), batch_size):
@@ -209,6 +282,13 @@ class CollectionOperations:
             results += map(encoding.decode_search_result, response["results"])
         yield from self._check_collection_id(collection_id)
         return results
+
+    def open_import(self) -> Operation[str]:
+        """Returns a job for `ImportOptions.job_id`. Every later write ranks above its rows.
+
+        The job expires after an hour without a part or a renewal.
+        """
+        return str((yield from self._post("imports", {}))["job_id"])
 
     def compact(self, *, full: bool = False) -> Operation[None]:
         """Returns once all earlier rows are indexed. `full` also merges the segments."""
@@ -328,6 +408,8 @@ class CollectionOperations:
         except SivfError as error:
             # A copy of this process has used the number, or the session has forgotten it.
             session.is_invalid |= error.code == "UNKNOWN"
+            if isinstance(error, AlreadyExistsError) and str(error).endswith(FENCED_SESSION_SUFFIX):
+                error.outcome_unknown = False
             raise
 
 
@@ -337,7 +419,16 @@ def _convert_search_options(options: SearchOptions, default_timeout_ms: int) -> 
     validation.convert_positive_number("timeout_ms", fields.get("timeout_ms", default_timeout_ms))
     if "filter" in fields:
         fields["filter"] = convert_filter(fields["filter"])
+    if isinstance(fields.get("include_attributes"), Iterator):
+        fields["include_attributes"] = list(fields["include_attributes"])
+    # JSON would carry an infinity as null.
+    if fields.get("max_distance") == math.inf:
+        del fields["max_distance"]
     return {"timeout_ms": default_timeout_ms, **fields}
+
+
+def _convert_filter_field(clause: Filter | None) -> dict[str, object]:
+    return {} if clause is None else {"filter": convert_filter(clause)}
 
 
 def _get_server_timeout_s(fields: Mapping[str, Any]) -> float:

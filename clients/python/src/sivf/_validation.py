@@ -26,6 +26,7 @@ from sivf.types import (
     AttributeValue,
     Ids,
     Metric,
+    ScalarValue,
     Vectors,
 )
 
@@ -35,6 +36,7 @@ MAX_KEYWORD_BYTES = 1024
 MAX_ATTRIBUTE_BYTES_PER_ROW = 4096
 # The server counts these bytes per attribute, besides its name and value.
 ATTRIBUTE_HEADER_BYTES = 4
+ELEMENT_HEADER_BYTES = 2
 NUMBER_BYTES = 8
 # From here on, a number rounds to an infinite float32.
 MIN_FLOAT32_OVERFLOW = 2.0**128 - 2.0**103
@@ -42,11 +44,11 @@ MIN_FLOAT32_OVERFLOW = 2.0**128 - 2.0**103
 _PLAIN_TYPES = frozenset({np.ndarray, list, tuple, float, int, np.float32, np.float64})
 
 
-def make_collection_path(name: str) -> str:
+def make_collection_path(name: str, parent_path: str = "/v1/collections") -> str:
     pattern = "[A-Za-z0-9_-]{1,64}"
     if not re.fullmatch(pattern, name):
         raise InvalidArgumentError(f"the collection name {name!r} does not match {pattern}")
-    return f"/v1/collections/{name}"
+    return f"{parent_path}/{name}"
 
 
 def convert_path(path: str | os.PathLike[str]) -> Path:
@@ -103,7 +105,7 @@ def convert_attributes(
         rows[index] = {name: value for name, value in (row or {}).items() if value is not None}
         for name, value in rows[index].items():
             # A date or a UUID is checked as the string that a request carries.
-            if not isinstance(value, AttributeValue):
+            if not isinstance(value, ScalarValue):
                 rows[index][name] = orjson.loads(encode_json(value))
             # JSON would carry an infinity as null, which means absent.
             if isinstance(value, float) and math.isinf(value):
@@ -214,7 +216,7 @@ def check_attributes(
                     f"attribute {name!r} of row {row} is {actual!r:.80}, expected a value of type"
                     f" {schema[name]}" + (", with an offset" if schema[name] == "timestamp" else "")
                 )
-            if value_bytes > MAX_KEYWORD_BYTES:
+            if value_bytes > MAX_KEYWORD_BYTES and not isinstance(value, list):
                 raise InvalidArgumentError(
                     f"attribute {name!r} of row {row} has {value_bytes} bytes, expected at most"
                     f" {MAX_KEYWORD_BYTES}"
@@ -227,8 +229,22 @@ def check_attributes(
             )
 
 
+def _measure_array(value: object, element_type: AttributeType) -> int | None:
+    if not isinstance(value, list):
+        return None
+    byte_count = 0
+    for element in value:
+        element_bytes = _measure_value(element, element_type)
+        if element_bytes is None or element_bytes > MAX_KEYWORD_BYTES:
+            return None
+        byte_count += ELEMENT_HEADER_BYTES + element_bytes
+    return byte_count
+
+
 def _measure_value(value: object, attribute_type: AttributeType) -> int | None:
     """Returns the stored size of `value` in bytes, or None if it is not of `attribute_type`."""
+    if attribute_type.endswith("[]"):
+        return _measure_array(value, "keyword" if attribute_type == "keyword[]" else "integer")
     match attribute_type, value:
         case "keyword", str(text):
             # An unpaired surrogate has no encoding in UTF-8.

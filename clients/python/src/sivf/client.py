@@ -118,8 +118,12 @@ class Collection(_Facade[CollectionOperations]):
     upsert = _make_method(CollectionOperations.upsert)
     delete = _make_method(CollectionOperations.delete)
     get = _make_method(CollectionOperations.get)
+    count = _make_method(CollectionOperations.count)
+    scan = _make_method(CollectionOperations.scan)
     search = _make_method(CollectionOperations.search)
+    search_by_id = _make_method(CollectionOperations.search_by_id)
     search_batch = _make_method(CollectionOperations.search_batch)
+    open_import = _make_method(CollectionOperations.open_import)
     compact = _make_method(CollectionOperations.compact)
     train = _make_method(CollectionOperations.train)
 
@@ -148,6 +152,10 @@ class Client(_Facade[ClusterOperations]):
 
     drop_collection = _make_method(ClusterOperations.drop_collection)
     list_collections = _make_method(ClusterOperations.list_collections)
+    set_alias = _make_method(ClusterOperations.set_alias)
+    get_alias = _make_method(ClusterOperations.get_alias)
+    delete_alias = _make_method(ClusterOperations.delete_alias)
+    list_aliases = _make_method(ClusterOperations.list_aliases)
     describe_cluster = _make_method(ClusterOperations.describe_cluster)
 
     def close(self) -> None:

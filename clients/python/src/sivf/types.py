@@ -12,9 +12,13 @@ from numpy.typing import ArrayLike, NDArray
 
 Metric = Literal["l2", "cosine", "dot"]
 Layout = Literal["list_range", "row_range"]
-AttributeType = Literal["keyword", "float", "float32", "integer", "bool", "timestamp"]
-AttributeValue = str | float | int | bool
-Attributes = Mapping[str, AttributeValue | Decimal | datetime.date | np.generic | None]
+AttributeType = Literal[
+    "keyword", "float", "float32", "integer", "bool", "timestamp", "keyword[]", "integer[]"
+]
+ScalarValue = str | float | int | bool
+AttributeValue = ScalarValue | list[str] | list[int]
+Attributes = Mapping[str, ScalarValue | Iterable[Any] | Decimal | datetime.date | np.generic | None]
+Filter = Mapping[str, Any]
 
 
 class Table(Protocol):
@@ -41,18 +45,26 @@ class MutableSettings(TypedDict, total=False):
     auto_compaction: bool
     layout: Layout
     target_recall: float
+    attributes: Mapping[str, AttributeType]  # An update adds these to the declared ones.
 
 
 class CollectionSettings(MutableSettings, total=False):
     metric: Metric
-    attributes: Mapping[str, AttributeType]
     list_count: int | None
     segment_rows: int | None
 
 
+class HitCursor(TypedDict):
+    distance: float
+    id: int
+
+
 class SearchOptions(TypedDict, total=False):
-    filter: Mapping[str, Any] | None
-    include_attributes: bool
+    filter: Filter | None
+    include_attributes: bool | Iterable[str]
+    group_by: str | None  # Returns only the best hit of each value of this attribute.
+    search_after: HitCursor | None  # See SearchResult.get_cursor.
+    max_distance: float | None
     nprobe: int | None
     timeout_ms: int  # Of one attempt.
     allow_partial: bool
@@ -122,6 +134,10 @@ class SearchResult:
     routing: Literal["shared", "per_segment"]
     stats: SearchStats
 
+    def get_cursor(self) -> HitCursor:
+        """Returns `search_after` for the next page. Raises IndexError if there is no hit."""
+        return {"distance": float(self.distances[-1]), "id": int(self.ids[-1])}
+
 
 @dataclass(frozen=True, eq=False)
 class Rows:
@@ -130,3 +146,11 @@ class Rows:
     ids: NDArray[np.uint64]
     vectors: NDArray[np.float32]
     attributes: list[dict[str, AttributeValue]]
+
+
+@dataclass(frozen=True, eq=False)
+class ScanPage(Rows):
+    """Rows by ascending ID. Without `include_vectors`, `vectors` has no columns."""
+
+    next_after_id: int | None  # None on the last page.
+    snapshot_version: int

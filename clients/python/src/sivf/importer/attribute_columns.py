@@ -34,6 +34,9 @@ def infer_attribute_type(
     for source in sources:
         with report_file_errors(source.path):
             types = source.list_attribute_types(name)
+            description = source.export_description
+            if description is not None and description.attributes.get(name) in types:
+                types = (description.attributes[name],)
             if has_time_zone and source.has_only_times(name):
                 types = ("timestamp", "keyword")
             if set(types).isdisjoint(common_types):
@@ -101,7 +104,8 @@ def read_attribute_column(
                     values[index] = int(number)
         for index, value in enumerate(values):
             try:
-                if (source.is_text or is_type_given) and isinstance(value, str):
+                is_scalar_text = isinstance(value, str) and not attribute_type.endswith("[]")
+                if (source.is_text or is_type_given) and is_scalar_text:
                     values[index] = parse_text(value, attribute_type, may_be_code)
                 values[index] = _convert_to_stored_value(values[index], attribute_type, time_zone)
             except InvalidArgumentError as error:

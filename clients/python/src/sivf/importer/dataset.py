@@ -25,6 +25,7 @@ from sivf.importer.attribute_columns import (
     read_attribute_column,
 )
 from sivf.importer.discovery import list_files
+from sivf.importer.export_description import ExportDescription
 from sivf.importer.file_errors import report_file_errors
 from sivf.importer.file_versions import FileVersion, read_file_version
 from sivf.importer.parquet import ColumnSource, ParquetFile, convert_id_column, is_parquet_file
@@ -128,6 +129,13 @@ class Dataset:
 
     def get_metric(self) -> Metric | None:
         """Returns the metric that the files state, if any."""
+        metrics = sorted({export.metric for export in _list_export_descriptions(self.shards)})
+        if len(metrics) > 1:
+            raise InvalidArgumentError(
+                f"the files are exports with the metrics {metrics}; choose one with --metric"
+            )
+        if metrics:
+            return metrics[0]
         files = [shard.vectors for shard in self.shards if isinstance(shard.vectors, Hdf5Vectors)]
         distances = sorted({file.distance for file in files if file.distance is not None})
         if not distances:
@@ -418,9 +426,17 @@ def _list_sources(shards: list[Shard], column: str) -> list[ColumnSource]:
     ] or sources
 
 
+def _list_export_descriptions(shards: list[Shard]) -> list[ExportDescription]:
+    sources = (source for shard in shards for source in shard.sources)
+    return [source.export_description for source in sources if source.export_description]
+
+
 def _find_id_column(shards: list[Shard]) -> str | None:
+    stated_names = sorted({export.id_column for export in _list_export_descriptions(shards)})
     columns = (name for shard in shards for source in shard.sources for name in source.column_types)
     names = [name for name in dict.fromkeys(columns) if name.lower() == DEFAULT_ID_COLUMN]
+    # The column `id` of an export may be an attribute.
+    names = stated_names or names
     if len(names) > 1:
         raise InvalidArgumentError(
             f"the files have the ID columns {names}, expected one; select it with --id-column"
@@ -530,15 +546,20 @@ def _list_metadata_columns(shards: list[Shard]) -> list[str]:
         for shard in shards
         for source in shard.sources
         for name in source.column_types
-        if not PANDAS_INDEX_COLUMN.fullmatch(name)
-        and (name != shard.vectors.column or _has_attribute_type(source, name))
+        if not _is_pandas_index(source, name)
+        and (name != shard.vectors.column or _has_scalar_type(source, name))
     )
     return list(dict.fromkeys(columns))
 
 
-def _has_attribute_type(source: ColumnSource, column: str) -> bool:
+def _is_pandas_index(source: ColumnSource, column: str) -> bool:
+    export = source.export_description
+    is_exported = export is not None and column in export.attributes
+    return not is_exported and PANDAS_INDEX_COLUMN.fullmatch(column) is not None
+
+
+def _has_scalar_type(source: ColumnSource, column: str) -> bool:
     try:
-        source.list_attribute_types(column)
+        return not source.list_attribute_types(column)[0].endswith("[]")
     except InvalidArgumentError:
         return False
-    return True

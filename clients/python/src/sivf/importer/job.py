@@ -4,6 +4,7 @@ import collections
 import contextlib
 import hashlib
 import os
+import re
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -55,6 +56,9 @@ class ImportOptions:
     # Records the upload, so that an equal call resumes it. Deleted once the job has ended.
     state_file: Path | None = None
     report_progress: Callable[[Progress], None] = lambda progress: None
+    # A result of `Collection.open_import`. The import then begins with that call, so it undoes no
+    # write since. The job stays open if the files are refused before the upload.
+    job_id: str | None = None
 
     def __post_init__(self) -> None:
         if self.state_file is not None:
@@ -89,12 +93,18 @@ def import_dataset(
 
     `dataset` may be a function that opens it. The import then begins before any file is read.
     """
-    with contextlib.closing(_ReservedJob(client, collection_name)) as job:
+    options = options or ImportOptions()
+    job = (
+        _ReservedJob(client, collection_name)
+        if options.job_id is None
+        else _SuppliedJob(client, collection_name, options.job_id)
+    )
+    with contextlib.closing(job):
         job.reserve()
         if callable(dataset):
             dataset = dataset()
         dataset = dataset.apply_schema(_read_schema(client, collection_name))
-        _Importer(client, collection_name, dataset, options or ImportOptions(), job).run()
+        _Importer(client, collection_name, dataset, options, job).run()
     return dataset
 
 
@@ -143,6 +153,38 @@ class _ReservedJob:
 
     def _call(self, method: str, path: str, body: bytes | None = None) -> Any:
         return self._transport.run(self._transport.dispatcher.call(method, path, body))
+
+
+class _SuppliedJob(_ReservedJob):
+    """An import job that the caller has opened. A new one could not replace its rank."""
+
+    def __init__(self, client: Client, name: str, job_id: str) -> None:
+        super().__init__(client, name)
+        if not re.fullmatch(r"[\w-]+", job_id, re.ASCII):
+            raise InvalidArgumentError(f"--job is {job_id!r}, expected the ID of an import job")
+        self._collection = client.get_collection(name)
+        self._supplied_id = job_id
+
+    def reserve(self) -> None:
+        job = self._call("GET", f"/v1/jobs/{self._supplied_id}")
+        name = self._collection.describe()["name"]
+        if (job["kind"], job["collection"]) != ("import", name):
+            raise InvalidArgumentError(
+                f"--job is of kind {job['kind']} in collection {job['collection']}, expected an"
+                f" import in {name}"
+            )
+        if job["state"] == "uploading":
+            self._call("POST", f"/v1/jobs/{self._supplied_id}/renew")
+
+    def take(self, requires_empty: bool) -> str:
+        if requires_empty:
+            raise InvalidArgumentError("--job requires --id-column, --first-id or a column 'id'")
+        if (state := self._call("GET", f"/v1/jobs/{self._supplied_id}")["state"]) != "uploading":
+            raise InvalidArgumentError(
+                f"--job has the state {state}, expected uploading; open a new job, and then export"
+                " the source again"
+            )
+        return self._supplied_id
 
 
 class _Importer:
@@ -209,6 +251,8 @@ class _Importer:
         inputs.append(options.allow_repeated_ids)
         if dataset.time_zone is not None:
             inputs.append(str(dataset.time_zone))
+        if options.job_id is not None:
+            inputs.append(options.job_id)
         for shard in dataset.shards:
             inputs.append(shard.vectors.column)
             inputs += [version._replace(status_change_time_ns=0) for version in shard.versions]
@@ -280,6 +324,8 @@ class _Importer:
         try:
             info = self._client.get_collection(self._name).describe()
         except NotFoundError:
+            if options.job_id is not None:
+                raise
             self._job.close()
             self._check_rows(metric or "l2", dataset.attribute_types)
             self._client.create_collection(
@@ -298,7 +344,8 @@ class _Importer:
         try:
             self._check_rows(info["metric"], info["attributes"], state.job_id)
         except BaseException:
-            self._cancel_job(state)
+            if options.job_id is None:
+                self._cancel_job(state)
             raise
         return state
 
@@ -316,7 +363,8 @@ class _Importer:
         if undeclared := sorted(dataset.attribute_types.keys() - info["attributes"].keys()):
             raise InvalidArgumentError(
                 f"the columns {undeclared} are not attributes of collection {self._name}, which has"
-                f" {sorted(info['attributes'])}; omit them with --attributes"
+                f" {sorted(info['attributes'])}; omit them with --attributes, or declare them with"
+                " `sivf collection add-attributes`"
             )
         if info["row_count"] > 0 and dataset.id_column is None and dataset.first_id is None:
             raise InvalidArgumentError(

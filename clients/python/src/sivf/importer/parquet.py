@@ -13,6 +13,7 @@ import pyarrow.parquet as pq
 from numpy.typing import NDArray
 
 from sivf.errors import InvalidArgumentError
+from sivf.importer.export_description import ExportDescription, read_export_description
 from sivf.importer.text_values import ATTRIBUTE_TYPES, MAX_EXACT_FLOAT_INTEGER
 from sivf.types import AttributeType
 
@@ -34,6 +35,7 @@ class ColumnSource(abc.ABC):
     column_types: dict[str, pa.DataType]
     is_text = False  # If so, the strings are parsed as the attribute's type.
     omits_empty_columns = False  # If so, an absent column is one without values.
+    export_description: ExportDescription | None = None
 
     @abc.abstractmethod
     def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
@@ -88,6 +90,7 @@ class ParquetFile(ColumnSource):
                 if _is_number(field.type)
                 and (name := (field.metadata or {}).get(EXTENSION_NAME_KEY))
             }
+            self.export_description = read_export_description(file.schema_arrow)
             self._range_columns = _read_range_columns(file.schema_arrow)
         self.column_types |= dict.fromkeys(self._range_columns, pa.int64())
 
@@ -107,6 +110,8 @@ class ParquetFile(ColumnSource):
 
     def list_attribute_types(self, name: str) -> tuple[AttributeType, ...]:
         column_type = self.get_column_type(name)
+        if isinstance(column_type, LIST_TYPES) and (types := _list_array_types(column_type)):
+            return types
         # pandas gives a column without values the type null or float64.
         if pa.types.is_null(column_type) or (
             column_type == pa.float64() and not self._has_values(name)
@@ -126,8 +131,8 @@ class ParquetFile(ColumnSource):
         if pa.types.is_decimal(column_type) or pa.types.is_floating(column_type):
             return ("float",)
         raise InvalidArgumentError(
-            f"column {name!r} has type {column_type}, expected strings, numbers, booleans, dates or"
-            " timestamps; omit it with --attributes"
+            f"column {name!r} has type {column_type}, expected strings, numbers, booleans, dates,"
+            " timestamps, or lists of strings or integers; omit it with --attributes"
         )
 
     def _has_values(self, name: str) -> bool:
@@ -135,13 +140,27 @@ class ParquetFile(ColumnSource):
             return any(not np.isnan(np.asarray(table[name])).all() for table in tables)
 
     def find_vector_column(self, name: str | None) -> str:
-        """Returns `name` after checking its type, or by default the only list of numbers."""
+        """Returns `name` after checking its type, or by default the only list of numbers.
+
+        Beside one list of floats, shorter lists of integers are attributes.
+        """
+        if name is None and self.export_description is not None:
+            name = self.export_description.vector_column
+            name = name if name in self.column_types else None
         candidates = self.column_types if name is None else {name: self.get_column_type(name)}
         names = [
             candidate
             for candidate, column_type in candidates.items()
             if _is_list_of_numbers(column_type)
         ]
+        float_names = [name for name in names if not _is_list_of_integers(candidates[name])]
+        if (
+            len(names) > 1
+            and len(float_names) == 1
+            and isinstance(candidates[float_names[0]], LIST_TYPES)
+        ):
+            dimension = self.read_dimension(float_names[0])
+            names = [name for name in names if self.read_dimension(name) >= dimension]
         if len(names) != 1:
             columns = ", ".join(f"{name!r} ({value})" for name, value in candidates.items())
             raise InvalidArgumentError(
@@ -275,6 +294,21 @@ def _is_list_of_numbers(column_type: pa.DataType) -> bool:
     storage_type: Any = getattr(column_type, "storage_type", column_type)
     is_list = isinstance(storage_type, (*LIST_TYPES, pa.ListViewType, pa.LargeListViewType))
     return is_list and _is_number(storage_type.value_type)
+
+
+def _is_list_of_integers(column_type: pa.DataType) -> bool:
+    return isinstance(column_type, LIST_TYPES) and pa.types.is_integer(column_type.value_type)
+
+
+def _list_array_types(column_type: Any) -> tuple[AttributeType, ...]:
+    element_type = column_type.value_type
+    if isinstance(element_type, pa.DictionaryType):
+        element_type = element_type.value_type
+    if pa.types.is_null(element_type):  # All lists are empty.
+        return "keyword[]", "integer[]"
+    if _is_string(element_type):
+        return ("keyword[]",)
+    return ("integer[]",) if _is_integer(element_type) else ()
 
 
 def _is_integer(column_type: pa.DataType) -> bool:

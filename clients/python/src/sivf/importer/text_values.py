@@ -20,6 +20,8 @@ ATTRIBUTE_TYPES: tuple[AttributeType, ...] = (
     "bool",
     "timestamp",
     "keyword",
+    "keyword[]",
+    "integer[]",
 )
 MAX_EXACT_FLOAT_INTEGER = 2**53
 # Such as NA and NaN. They are values in a column of keywords, since NA may be a country's code.

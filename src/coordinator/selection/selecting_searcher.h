@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/memory_budget.h"
+#include "base/semaphore.h"
+#include "coordinator/admission/tail_pass_queue.h"
+#include "coordinator/recall/recall_sampler.h"
+#include "coordinator/search/search_batcher.h"
+#include "coordinator/selection/hit_selection.h"
+
+namespace sivf {
+
+// Runs the searches that have HitOptions, each on one snapshot. The first round
+// of a search by vector is batched, admitted and audited like any other search.
+// Later rounds and searches by ID run alone on their pinned snapshot. Use it on
+// the event loop.
+class SelectingSearcher {
+ public:
+  using Results = SearchBatcher::Results;
+
+  // The pinned searches in progress, beyond which others are refused.
+  static constexpr uint64_t kMaxPinnedSearchCount = 128;
+
+  // Retains its arguments. The hits of pinned rounds count towards `budget`.
+  SelectingSearcher(const SearchContext& context, SearchBatcher& batcher,
+                    RecallSampler& sampler, TailPassQueue& tail_passes,
+                    const MemoryBudget& budget)
+      : context_(context),
+        batcher_(batcher),
+        sampler_(sampler),
+        tail_passes_(tail_passes),
+        budget_(budget),
+        pinned_searches_(context.loop, kMaxPinnedSearchCount) {}
+
+  // Requires valid `queries`, and none with `hit_options.row_id`. Yields
+  // NotFound if that row is absent.
+  Task<Results> Search(std::shared_ptr<Collection> collection,
+                       MatrixView queries, const SearchOptions& options,
+                       const HitOptions& hit_options, MonotonicTime deadline);
+
+ private:
+  // Yields OutOfRange if the snapshot expires between the rounds.
+  Task<Results> SearchByVectors(const std::shared_ptr<Collection>& collection,
+                                MatrixView queries,
+                                const SearchOptions& options,
+                                const HitOptions& hit_options,
+                                MonotonicTime deadline);
+  Task<Results> SearchById(const ReadScope& scope, RowId id,
+                           const SearchOptions& options,
+                           const HitOptions& hit_options);
+
+  // Runs the remaining rounds of `selection`.
+  Task<absl::Status> CompleteSelection(const ReadScope& scope,
+                                       const QueryInput& query,
+                                       HitSelection& selection);
+  Task<absl::StatusOr<SearchResult>> RunPinnedRound(const ReadScope& scope,
+                                                    QueryInput query,
+                                                    SearchOptions options);
+  absl::StatusOr<Semaphore::Permit> AdmitPinnedSearch();
+
+  const SearchContext& context_;
+  SearchBatcher& batcher_;
+  RecallSampler& sampler_;
+  TailPassQueue& tail_passes_;
+  const MemoryBudget& budget_;
+  Semaphore pinned_searches_;
+};
+
+}  // namespace sivf

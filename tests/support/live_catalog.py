@@ -1,0 +1,106 @@
+"""Products with array attributes, and a brute-force model of count, scan and search options."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from support.attributes import MirroredCollection, matches_filter
+from support.client import Collection, Json
+
+DIMENSION = 8
+SCHEMA = {"path": "keyword", "listing": "integer", "tags": "keyword[]"}
+ADDED_SCHEMA = {"sizes": "integer[]", "seller": "keyword"}
+PATHS = ["", "men", "men/shoes", "men/shoes/boots", "mens", "women/bags", "émaux/é"]
+TAGS = ["", "red", "reduced", "new", "used", *(f"tag{index}" for index in range(200))]
+FILTERS = [
+    {"and": []},
+    {"field": "path", "prefix": "men/"},
+    {"field": "path", "prefix": ""},
+    {"field": "path", "prefix": "men", "gt": "men/shoes", "in": ["men", "mens", "women/bags"]},
+    {"field": "tags", "eq": "red"},
+    {"field": "tags", "eq": "tag7"},
+    {"field": "tags", "prefix": "red"},
+    {"field": "tags", "in": TAGS[::3]},
+    {"not": {"field": "tags", "gte": ""}},
+    {"and": [{"field": "tags", "eq": "red"}, {"not": {"field": "tags", "eq": "new"}}]},
+    {"or": [{"field": "tags", "eq": "tag1"}, {"field": "listing", "eq": 3}]},
+    {"field": "listing", "lt": -1},
+]
+ADDED_FILTERS = [
+    {"field": "sizes", "gt": 10, "lt": 13},
+    {"field": "sizes", "eq": -(2**63)},
+    {"not": {"field": "seller", "prefix": "s1"}},
+]
+
+
+def generate_products(
+    ids: Sequence[int], seed: int, has_added_attributes: bool = False
+) -> tuple[Sequence[int], np.ndarray, list[Json]]:
+    """The components are small integers, so that distances are exact and often equal."""
+    random = np.random.default_rng(seed)
+    vectors = random.integers(-6, 7, (len(ids), DIMENSION)).astype(np.float32)
+    rows = []
+    for vector in vectors:
+        tag_indexes = random.integers(0, random.choice([5, len(TAGS)]), random.integers(4))
+        row = {
+            "path": PATHS[random.integers(len(PATHS))],
+            # One listing has a whole region, and so fills many rounds of a search.
+            "listing": 0 if vector[0] > 2 else int(random.integers(1, 300)),
+            "tags": [TAGS[index] for index in tag_indexes],
+        }
+        if has_added_attributes:
+            sizes = random.integers(0, 40, random.integers(4)).tolist()
+            row["sizes"] = [size or -(2**63) for size in sizes]
+            row["seller"] = f"s{random.integers(20)}"
+        rows.append({name: value for name, value in row.items() if random.random() < 0.9})
+    return ids, vectors, rows
+
+
+def list_matching_ids(mirror: MirroredCollection, clause: Json | None) -> list[int]:
+    return sorted(
+        row_id
+        for row_id, (_, attributes) in mirror.rows.items()
+        if clause is None or matches_filter(clause, attributes)
+    )
+
+
+def scan_all_pages(collection: Collection, limit: int, **fields: object) -> list[Json]:
+    """Also asserts that only the last page is short, and that it is empty only if it is alone."""
+    rows: list[Json] = []
+    while "next_after_id" in (page := collection.post("scan", limit=limit, **fields)):
+        assert len(page["rows"]) == limit
+        rows += page["rows"]
+        fields["after_id"] = page["next_after_id"]
+    assert len(page["rows"]) <= limit
+    assert page["rows"] or not rows
+    return rows + page["rows"]
+
+
+def select_expected_hits(mirror: MirroredCollection, request: Json) -> list[Json]:
+    """Returns the `hits` of a brute-force search under L2."""
+    excluded_id = request.get("id")
+    query = np.array(request["vector"] if excluded_id is None else mirror.rows[excluded_id][0])
+
+    def get_group(row_id: int) -> object:
+        return mirror.rows[row_id][1].get(request.get("group_by"), ("row", row_id))
+
+    ids = list_matching_ids(mirror, request.get("filter"))
+    vectors = np.array([mirror.rows[row_id][0] for row_id in ids], np.float64)
+    distances = ((vectors.reshape(-1, len(query)) - query) ** 2).sum(axis=1).tolist()
+    seen_groups = set() if excluded_id is None else {get_group(excluded_id)}
+    cursor = request.get("search_after", {"distance": -np.inf, "id": 0})
+    names = request.get("include_attributes", False)
+    hits = []
+    for distance, row_id in sorted(zip(distances, ids, strict=True)):
+        if len(hits) == request["k"] or distance > request.get("max_distance", np.inf):
+            break
+        is_best = get_group(row_id) not in seen_groups
+        seen_groups.add(get_group(row_id))
+        if is_best and (distance, row_id) > (cursor["distance"], int(cursor["id"])):
+            hits.append({"id": str(row_id), "distance": distance})
+            if names is not False:
+                values = mirror.rows[row_id][1].items()
+                hits[-1]["attributes"] = {
+                    name: value for name, value in values if names is True or name in names
+                }
+    return hits
