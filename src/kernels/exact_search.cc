@@ -187,8 +187,8 @@ std::span<const ScreenedRow> ExactSearch::ScreenRows(
   if (rows.empty()) return {};
   screened_rows_.resize(std::max(screened_rows_.size(), rows.size()));
   return std::span(screened_rows_)
-      .first(row_set.filter->ScreenRows(screen_queries_[index], rows,
-                                        screened_rows_.data()));
+      .first(row_set.filter->GetRowScreen().ScreenRows(
+          screen_queries_[index], rows, screened_rows_.data()));
 }
 
 void ExactSearch::SeedThreshold(const RowSet& row_set, size_t index) {

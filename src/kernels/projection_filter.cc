@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "kernels/instruction_set.h"
-#include "kernels/prefetch.h"
 
 namespace sivf {
 namespace {
@@ -25,8 +24,6 @@ constexpr size_t kScaleSampleRows = 256;
 constexpr float kMinMagnitude = 0x1p-60F;
 // In code units: covers the float32 rounding of scaling and of the error.
 constexpr double kQuantizationMargin = 0x1p-8;
-
-constexpr size_t kPrefetchRows = 24;
 
 // Memory for the projection of one vector at a time.
 struct ProjectionBuffers {
@@ -65,12 +62,7 @@ std::unique_ptr<const ProjectionFilter> ProjectionFilter::Create(
 ProjectionFilter::ProjectionFilter(Projection projection, MatrixView rows,
                                    const ScreenRowCodes& screen_codes)
     : projection_(std::move(projection)),
-      screen_code_count_(screen_codes.GetTile(0, 1).group_count *
-                         kScreenGroupComponents),
-      row_byte_count_((screen_code_count_ + kCacheLineByteCount - 1) /
-                      kCacheLineByteCount * kCacheLineByteCount),
-      row_codes_(rows.GetRowCount() * row_byte_count_) {
-  CopyScreenCodes(screen_codes, rows.GetRowCount() / kScreenBlockRows);
+      row_screen_(screen_codes, rows.GetRowCount() / kScreenBlockRows) {
   ProjectionBuffers buffers(projection_, rows.dimension);
   float magnitude = kMinMagnitude;
   for (size_t i = 0; i < kScaleSampleRows; ++i) {
@@ -103,23 +95,6 @@ ProjectionFilter::ProjectionFilter(Projection projection, MatrixView rows,
     half_norms_[block].values[lane] = squared_norm / 2;
     StoreRowCodes(codes.data(), lane,
                   {&groups_[block * group_count], group_count});
-  }
-}
-
-void ProjectionFilter::CopyScreenCodes(const ScreenRowCodes& codes,
-                                       size_t block_count) {
-  row_factors_.reserve(block_count * kScreenBlockRows);
-  for (size_t block = 0; block < block_count; ++block) {
-    const ScreenTile tile = codes.GetTile(block, block + 1);
-    for (size_t lane = 0; lane < kScreenBlockRows; ++lane) {
-      LoadRowCodes(
-          {tile.groups, tile.group_count}, lane,
-          reinterpret_cast<int8_t*>(
-              &row_codes_.GetBytes()[row_factors_.size() * row_byte_count_]));
-      row_factors_.push_back({tile.factors->scales[lane],
-                              tile.factors->biases[lane],
-                              tile.factors->radii[lane]});
-    }
   }
 }
 
@@ -185,7 +160,7 @@ void ProjectionFilter::ComputeLevels(const ScreenKernel& kernel,
   kernel.compute_levels({groups_, half_norms_}, encoded_queries, levels);
   for (size_t i = 0; i < encoded_queries.size();
        ++i, levels += GetLevelCount()) {
-    std::fill(levels + row_factors_.size(), levels + GetLevelCount(),
+    std::fill(levels + row_screen_.GetRowCount(), levels + GetLevelCount(),
               kMaxFilterLevel);
   }
 }
@@ -195,45 +170,6 @@ uint8_t ProjectionFilter::GetLevelLimit(double error, double threshold) const {
       projection_.BoundDistance(threshold) * inverse_scale_ + error;
   return static_cast<uint8_t>(std::min<double>(
       reach * reach / (2 * kFilterLevelWidth), kMaxFilterLevel));
-}
-
-size_t ProjectionFilter::ScreenRows(const ScreenQuery& query,
-                                    std::span<const uint32_t> rows,
-                                    ScreenedRow* survivors) const {
-  const size_t byte_count = row_byte_count_;
-  std::vector<int16_t> wide_codes(byte_count);
-  std::copy_n(query.codes, screen_code_count_, wide_codes.begin());
-  return RunVectorized([=, query_codes = wide_codes.data(),
-                        row_codes = reinterpret_cast<const int8_t*>(
-                            row_codes_.GetBytes().data()),
-                        row_factors = row_factors_.data()] {
-    size_t survivor_count = 0;
-    const auto prefetch_row = [&](size_t row) {
-#pragma nounroll
-      for (size_t i = 0; i < byte_count; i += kCacheLineByteCount) {
-        __builtin_prefetch(&row_codes[row * byte_count + i]);
-      }
-      __builtin_prefetch(&row_factors[row]);
-    };
-    for (size_t i = 0; i < std::min(kPrefetchRows, rows.size()); ++i) {
-      prefetch_row(rows[i]);
-    }
-    for (size_t i = 0; i < rows.size(); ++i) {
-      prefetch_row(rows[std::min(i + kPrefetchRows, rows.size() - 1)]);
-      const int8_t* codes = &row_codes[rows[i] * byte_count];
-      int32_t product = 0;
-#pragma clang loop vectorize_width(32) interleave_count(2)
-      for (size_t j = 0; j < byte_count; ++j)
-        product += codes[j] * query_codes[j];
-      const RowFactors& factors = row_factors[rows[i]];
-      const float score =
-          static_cast<float>(product) * factors.scale * query.multiplier +
-          factors.bias;
-      survivors[survivor_count] = {rows[i], score, factors.radius};
-      survivor_count += query.Discards(score, factors.radius) ? 0 : 1;
-    }
-    return survivor_count;
-  });
 }
 
 }  // namespace sivf

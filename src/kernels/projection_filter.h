@@ -14,6 +14,7 @@
 #include "kernels/matrix.h"
 #include "kernels/projection.h"
 #include "kernels/resident_buffer.h"
+#include "kernels/row_screen.h"
 #include "kernels/screen_codes.h"
 #include "kernels/screen_tile.h"
 
@@ -41,17 +42,9 @@ class ProjectionFilter {
   // of a row with a greater level exceeds `threshold`.
   uint8_t GetLevelLimit(double error, double threshold) const;
 
-  // Writes those of `rows` that the screen keeps, and returns their number.
-  size_t ScreenRows(const ScreenQuery& query, std::span<const uint32_t> rows,
-                    ScreenedRow* survivors) const;
+  const RowScreen& GetRowScreen() const { return row_screen_; }
 
  private:
-  struct RowFactors {
-    float scale;
-    float bias;
-    float radius;
-  };
-
   struct QuantizedProjection {
     double error = 0;  // In code units.
     int32_t squared_norm = 0;
@@ -59,8 +52,6 @@ class ProjectionFilter {
 
   ProjectionFilter(Projection projection, MatrixView rows,
                    const ScreenRowCodes& screen_codes);
-
-  void CopyScreenCodes(const ScreenRowCodes& codes, size_t block_count);
 
   // Writes the codes of a projection in steps of `step` code units.
   QuantizedProjection QuantizeProjection(std::span<const float> values,
@@ -73,10 +64,7 @@ class ProjectionFilter {
   std::span<ScreenCodeGroup> groups_;
   std::vector<FilterNorms> half_norms_;
 
-  const size_t screen_code_count_;
-  const size_t row_byte_count_;  // Whole cache lines.
-  const ResidentBuffer row_codes_;
-  std::vector<RowFactors> row_factors_;
+  const RowScreen row_screen_;
 };
 
 }  // namespace sivf

@@ -57,7 +57,7 @@ ListRanking CreateListRanking(const RoutingModel& model,
                     centroids.GetRow(upcoming_id).data()),
                 .id = list_ids[i]};
   }
-  SortByKey(lists);
+  model.SortLists(lists);
 
   ListRanking ranking;
   ranking.list_ids.reserve(lists.size());

@@ -9,7 +9,7 @@
 
 namespace sivf {
 
-// The nearest lists of one query, by (canonical distance, list ID). A list's
+// The nearest lists of one query, by the routing rule. A list's
 // index here is its rank. A shorter ranking is a prefix of a longer one.
 struct ListRanking {
   std::vector<ListId> list_ids;

@@ -6,7 +6,6 @@
 #include <random>
 
 #include "kernels/approximate_index.h"
-#include "kernels/exact_search.h"
 #include "kernels/instruction_set.h"
 
 namespace sivf {
@@ -99,20 +98,6 @@ std::vector<float> Clustering::FitCentroids(RowIndexes rows,
     }
   }
   return centroids;
-}
-
-std::vector<uint32_t> FindNearestRowsInParallel(const ExactIndex& index,
-                                                MatrixView queries, size_t k,
-                                                Executor& executor) {
-  const size_t query_count = queries.GetRowCount();
-  std::vector<uint32_t> nearest(query_count * k);
-  ForEachRange(
-      executor, query_count, kRowsPerTask, [&](size_t begin, size_t end) {
-        std::ranges::copy(
-            index.FindNearestRows(queries.GetRows(begin, end - begin), k),
-            &nearest[begin * k]);
-      });
-  return nearest;
 }
 
 std::vector<uint32_t> ListAllRows(size_t row_count) {

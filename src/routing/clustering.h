@@ -9,7 +9,6 @@
 
 #include "base/executor.h"
 #include "kernels/distance.h"
-#include "kernels/exact_search.h"
 #include "kernels/matrix.h"
 
 namespace sivf {
@@ -58,11 +57,6 @@ class Clustering {
   const MatrixView vectors_;
   Executor& executor_;
 };
-
-// Returns the result of `index`, computed in parallel.
-std::vector<uint32_t> FindNearestRowsInParallel(const ExactIndex& index,
-                                                MatrixView queries, size_t k,
-                                                Executor& executor);
 
 // Returns 0, 1, ..., `row_count` - 1.
 std::vector<uint32_t> ListAllRows(size_t row_count);

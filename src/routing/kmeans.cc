@@ -7,6 +7,7 @@
 
 #include "kernels/approximate_index.h"
 #include "kernels/exact_search.h"
+#include "routing/centroid_index.h"
 #include "routing/clustering.h"
 #include "routing/list_order.h"
 
@@ -269,8 +270,8 @@ void RefineCentroids(MatrixView sample, Executor& executor,
   const size_t list_count = centroids.row_counts.size();
   const ClusterPartition lists(
       ListAllRows(sample.GetRowCount()),
-      FindNearestRowsInParallel(ExactIndex(metric, centroids.GetVectors()),
-                                sample, 1, executor),
+      CentroidIndex(metric, centroids.GetVectors(), RoutingRule::kExact)
+          .FindListsInParallel(sample, 1, executor),
       list_count);
   const Clustering clustering(metric, sample, executor);
   ParallelFor(executor, list_count, [&](size_t list) {
@@ -304,7 +305,9 @@ absl::StatusOr<std::shared_ptr<const RoutingModel>> CreateOrderedModel(
   centroids.values = GatherRows(centroids.GetVectors(),
                                 PartitionLists(metric, centroids.GetVectors(),
                                                weights, division, executor));
-  return RoutingModel::Create(metric, centroids.GetVectors());
+  return RoutingModel::Create(
+      metric, centroids.GetVectors(),
+      ChooseRoutingRule(metric, centroids.GetVectors()));
 }
 
 absl::StatusOr<std::shared_ptr<const RoutingModel>> TrainRoutingModel(

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "routing/centroid_index.h"
 #include "routing/clustering.h"
 
 namespace sivf {
@@ -34,8 +35,9 @@ ClusterPartition FindProbingQueries(Metric metric, MatrixView centroids,
   const size_t list_count = centroids.GetRowCount();
   const size_t probe_count =
       std::min(kMaxProbeCount, static_cast<size_t>(std::sqrt(list_count)));
-  const std::vector<uint32_t> lists = FindNearestRowsInParallel(
-      ExactIndex(metric, centroids), centroids, probe_count, executor);
+  const std::vector<uint32_t> lists =
+      CentroidIndex(metric, centroids)
+          .FindListsInParallel(centroids, probe_count, executor);
   std::vector<uint32_t> queries(lists.size());
   for (size_t i = 0; i < queries.size(); ++i) queries[i] = i / probe_count;
   return {queries, lists, list_count};

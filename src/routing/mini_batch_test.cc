@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/thread_pool.h"
+#include "kernels/exact_search.h"
 #include "kernels/test_support.h"
-#include "routing/clustering.h"
 
 namespace sivf {
 namespace {

@@ -12,17 +12,15 @@
 #include "base/sha256.h"
 #include "codec/codec.h"
 #include "kernels/code_basis.h"
-#include "kernels/exact_search.h"
 #include "kernels/resident_buffer.h"
+#include "routing/centroid_index.h"
 
 namespace sivf {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'S', 'I', 'V', 'F', 'R', 'O', 'U', 'T'};
 constexpr uint32_t kFormatVersion = 1;
-// The rule of SelectLists and AssignLists, including the summation order of
-// ComputeDistance. A change to any of them needs a new value.
-constexpr uint32_t kRoutingRule = 1;
+constexpr auto kMaxRoutingRule = static_cast<uint32_t>(RoutingRule::kShortlist);
 constexpr uint32_t kScalarTypeFloat32 = 1;
 
 // A file is this header, the centroids, optionally a codec, and the CRC-32C of
@@ -30,7 +28,7 @@ constexpr uint32_t kScalarTypeFloat32 = 1;
 struct FileHeader {
   std::array<char, 8> magic = kMagic;
   uint32_t format_version = kFormatVersion;
-  uint32_t routing_rule = kRoutingRule;
+  uint32_t routing_rule = 0;
   uint32_t metric = 0;
   uint32_t dimension = 0;
   uint32_t list_count = 0;
@@ -39,8 +37,10 @@ struct FileHeader {
 static_assert(sizeof(FileHeader) == 32);
 
 // Returns the header and the centroids, which are the fingerprint's input.
-std::string SerializeBody(Metric metric, MatrixView centroids) {
+std::string SerializeBody(Metric metric, MatrixView centroids,
+                          RoutingRule rule) {
   const FileHeader header = {
+      .routing_rule = static_cast<uint32_t>(rule),
       .metric = static_cast<uint32_t>(metric),
       .dimension = static_cast<uint32_t>(centroids.dimension),
       .list_count = static_cast<uint32_t>(centroids.GetRowCount())};
@@ -54,15 +54,12 @@ std::string SerializeBody(Metric metric, MatrixView centroids) {
 
 // `codec` may be null.
 std::string SerializeFile(const RoutingModel& model, const Codec* codec) {
-  std::string bytes = SerializeBody(model.GetMetric(), model.GetCentroids());
+  std::string bytes =
+      SerializeBody(model.GetMetric(), model.GetCentroids(), model.GetRule());
   if (codec != nullptr) bytes.append(codec->Serialize());
   const uint32_t checksum = ComputeTrailerChecksum(bytes);
   bytes.append(ViewAsBytes(std::span(&checksum, 1)));
   return bytes;
-}
-
-Fingerprint ComputeFingerprint(Metric metric, MatrixView centroids) {
-  return ComputeSha256(SerializeBody(metric, centroids));
 }
 
 // Returns the header of an intact file of the supported format.
@@ -84,15 +81,15 @@ absl::StatusOr<FileHeader> ParseHeader(std::string_view bytes) {
         absl::StrFormat("routing model has checksum %08x, expected %08x",
                         checksum, stored_checksum));
   }
-  if (header.format_version != kFormatVersion ||
-      header.routing_rule != kRoutingRule ||
+  if (header.format_version != kFormatVersion || header.routing_rule == 0 ||
+      header.routing_rule > kMaxRoutingRule ||
       header.scalar_type != kScalarTypeFloat32 ||
       header.metric > static_cast<uint32_t>(Metric::kDot)) {
     return absl::DataLossError(absl::StrFormat(
         "routing model has format version %d, routing rule %d, scalar type %d "
-        "and metric %d, expected %d, %d, %d and at most %d",
+        "and metric %d, expected %d, 1 to %d, %d and at most %d",
         header.format_version, header.routing_rule, header.scalar_type,
-        header.metric, kFormatVersion, kRoutingRule, kScalarTypeFloat32,
+        header.metric, kFormatVersion, kMaxRoutingRule, kScalarTypeFloat32,
         static_cast<int>(Metric::kDot)));
   }
   const size_t centroid_bytes = bytes.size() - kOverhead;
@@ -139,15 +136,21 @@ absl::Status ValidateRoutingVectors(Metric metric, MatrixView vectors,
   return absl::OkStatus();
 }
 
+RoutingRule ChooseRoutingRule(Metric metric, MatrixView centroids) {
+  return ShortlistIndex::CreateIfAccurate(metric, centroids)
+             ? RoutingRule::kShortlist
+             : RoutingRule::kExact;
+}
+
 struct RoutingModel::Contents {
-  Contents(Metric metric, MatrixView source)
+  Contents(Metric metric, MatrixView source, RoutingRule rule)
       : metric(metric),
         buffer(source.values.size_bytes()),
         centroids(CopyMatrix(source, buffer)),
-        fingerprint(ComputeFingerprint(metric, centroids)),
-        selection_index(metric, centroids) {
+        fingerprint(ComputeSha256(SerializeBody(metric, centroids, rule))),
+        selection_index(metric, centroids, rule) {
     if (GetAssignmentMetric(metric) != metric) {
-      assignment_index.emplace(GetAssignmentMetric(metric), centroids);
+      assignment_index.emplace(GetAssignmentMetric(metric), centroids, rule);
     }
   }
 
@@ -156,8 +159,8 @@ struct RoutingModel::Contents {
   const MatrixView centroids;
   const Fingerprint fingerprint;
   const CodeBasis code_basis{metric, centroids};
-  const ExactIndex selection_index;
-  std::optional<ExactIndex> assignment_index;  // If its metric differs.
+  const CentroidIndex selection_index;
+  std::optional<CentroidIndex> assignment_index;  // If its metric differs.
   // Set by Parse before it shares the model.
   mutable std::shared_ptr<const Codec> stored_codec;
   mutable std::once_flag derivation_flag;
@@ -165,10 +168,16 @@ struct RoutingModel::Contents {
 };
 
 absl::StatusOr<std::shared_ptr<const RoutingModel>> RoutingModel::Create(
-    Metric metric, MatrixView centroids) {
+    Metric metric, MatrixView centroids, RoutingRule rule) {
   SIVF_RETURN_IF_ERROR(ValidateRoutingVectors(metric, centroids, "centroid"));
+  if (rule == RoutingRule::kShortlist &&
+      !ShortlistIndex::Supports(metric, centroids)) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "routing rule 2 does not support %d lists of dimension %d under %s",
+        centroids.GetRowCount(), centroids.dimension, GetMetricName(metric)));
+  }
   return std::shared_ptr<const RoutingModel>(
-      new RoutingModel(std::make_unique<Contents>(metric, centroids)));
+      new RoutingModel(std::make_unique<Contents>(metric, centroids, rule)));
 }
 
 absl::StatusOr<std::shared_ptr<const RoutingModel>> RoutingModel::Parse(
@@ -177,7 +186,8 @@ absl::StatusOr<std::shared_ptr<const RoutingModel>> RoutingModel::Parse(
   const std::vector<float> values = CopyFromBytes<float>(bytes.substr(
       sizeof(header), sizeof(float) * header.list_count * header.dimension));
   auto model =
-      Create(static_cast<Metric>(header.metric), {values, header.dimension});
+      Create(static_cast<Metric>(header.metric), {values, header.dimension},
+             static_cast<RoutingRule>(header.routing_rule));
   if (!model.ok()) {
     return absl::DataLossError(absl::StrFormat("routing model is malformed: %s",
                                                GetMessage(model.status())));
@@ -222,24 +232,44 @@ std::string RoutingModel::SerializeWithTrainedCodec(MatrixView sample,
 
 std::vector<ListId> RoutingModel::SelectLists(MatrixView queries,
                                               size_t probe_count) const {
-  return contents_->selection_index.FindNearestRows(queries, probe_count,
-                                                    RowOrder::kApproximate);
+  return contents_->selection_index.FindLists(queries, probe_count,
+                                              RowOrder::kApproximate);
 }
 
 std::vector<ListId> RoutingModel::RankLists(MatrixView queries,
                                             size_t probe_count) const {
-  return contents_->selection_index.FindNearestRows(queries, probe_count);
+  return contents_->selection_index.FindLists(queries, probe_count);
+}
+
+void RoutingModel::SortLists(std::span<Candidate> lists) const {
+  if (GetRule() == RoutingRule::kExact) {
+    SortByKey(lists);
+    return;
+  }
+  for (size_t begin = 0; begin < lists.size();) {
+    const size_t end =
+        std::min(ShortlistIndex::GetTierEnd(begin), lists.size());
+    SortByKey(lists.subspan(begin, end - begin));
+    begin = end;
+  }
+  for (size_t i = 1; i < lists.size(); ++i) {
+    lists[i].key = std::max(lists[i].key, lists[i - 1].key);
+  }
 }
 
 std::vector<ListId> RoutingModel::AssignLists(MatrixView rows) const {
-  const ExactIndex& index = contents_->assignment_index
-                                ? *contents_->assignment_index
-                                : contents_->selection_index;
-  return index.FindNearestRows(rows, 1);
+  const CentroidIndex& index = contents_->assignment_index
+                                   ? *contents_->assignment_index
+                                   : contents_->selection_index;
+  return index.FindLists(rows, 1);
 }
 
 const Fingerprint& RoutingModel::GetFingerprint() const {
   return contents_->fingerprint;
+}
+
+RoutingRule RoutingModel::GetRule() const {
+  return contents_->selection_index.GetRule();
 }
 
 Metric RoutingModel::GetMetric() const { return contents_->metric; }

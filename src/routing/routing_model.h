@@ -14,6 +14,7 @@
 namespace sivf {
 
 class CodeBasis;
+struct Candidate;
 class Codec;
 class Executor;
 
@@ -33,13 +34,24 @@ constexpr Metric GetAssignmentMetric(Metric metric) {
 absl::Status ValidateRoutingVectors(Metric metric, MatrixView vectors,
                                     std::string_view row_name);
 
+// How a query ranks the lists. The values appear in files. A rule includes the
+// summation order of ComputeDistance, and any change needs a new value.
+enum class RoutingRule : uint8_t {
+  kExact = 1,      // By (canonical distance, list ID).
+  kShortlist = 2,  // Nearly so; see shortlist_index.h.
+};
+
+// Returns the fastest rule that is accurate for these trained, valid centroids.
+RoutingRule ChooseRoutingRule(Metric metric, MatrixView centroids);
+
 // Immutable centroid set shared by segments. Thread-safe.
 class RoutingModel {
  public:
   // Copies `centroids`; row i defines list i. Returns InvalidArgument if there
-  // is no centroid or one fails ValidateVector.
+  // is no centroid, one fails ValidateVector, or they do not support `rule`.
   static absl::StatusOr<std::shared_ptr<const RoutingModel>> Create(
-      Metric metric, MatrixView centroids);
+      Metric metric, MatrixView centroids,
+      RoutingRule rule = RoutingRule::kExact);
 
   // The inverse of Serialize. Recomputes the fingerprint from the centroids.
   // Returns DataLoss if `bytes` are malformed, fail their checksum or have
@@ -58,7 +70,7 @@ class RoutingModel {
                                         Executor& executor) const;
 
   // Returns `probe_count` list IDs per query, query after query: the first
-  // lists by (canonical distance, list ID). The set is exact, but its order is
+  // lists by the routing rule. The set is exact, but its order is
   // only approximately that, so a prefix is not the result for a lower count.
   // Scratch memory does not depend on the list count times the query count.
   // Requires valid queries of this dimension and `probe_count` in
@@ -68,11 +80,16 @@ class RoutingModel {
   // The same in exact order, which takes longer.
   std::vector<ListId> RankLists(MatrixView queries, size_t probe_count) const;
 
+  // Sorts a result of SelectLists, with the canonical distances as keys, into
+  // that order. Then raises each key to at least that of its predecessor.
+  void SortLists(std::span<Candidate> lists) const;
+
   // Returns the list that stores each row. Under kL2 and kCosine it equals
   // SelectLists(rows, 1); under kDot it is the first by (L2 distance, list ID).
   std::vector<ListId> AssignLists(MatrixView rows) const;
 
   const Fingerprint& GetFingerprint() const;
+  RoutingRule GetRule() const;
   Metric GetMetric() const;
   size_t GetDimension() const;
   size_t GetListCount() const;

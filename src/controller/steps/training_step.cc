@@ -57,6 +57,12 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
   request.mutable_indexed_sources()->Add(indexed_rows.sources.begin(),
                                          indexed_rows.sources.end());
   request.set_list_count(list_count);
+  // A restore then reproduces the routing rule, and so the fingerprint.
+  if (const proto::Job* job =
+          FindJob(*scope.term.GetManifest(), scope.job_id)) {
+    request.set_are_centroids_trained(
+        job->import_options().trained_row_count() > 0);
+  }
   if (const size_t shard_count =
           ChooseShardCount(scope.term.GetManifest()->settings(), list_count,
                            input.row_count, workers.size());

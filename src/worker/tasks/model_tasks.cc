@@ -18,9 +18,6 @@
 namespace sivf {
 namespace {
 
-// The rows that accompany the centroids of a distributed training.
-constexpr uint64_t kBuilderSampleRowCount = 65'536;
-
 // Where the sources are much larger than the sample, mini-batches of further
 // rows refine the centroids. They lower nprobe by up to 7%; see
 // journal/kmeans.md.
@@ -43,7 +40,7 @@ absl::StatusOr<std::optional<uint64_t>> PlanSampleRowCount(
       std::min(kMaxSampleBytes, task.context.max_training_sample_bytes) /
       GetRowBytes(dimension);
   if (!request.slices().empty()) {
-    return std::min(kBuilderSampleRowCount, max_row_count);
+    return std::min<uint64_t>(Codec::kMaxSampleRowCount, max_row_count);
   }
   const uint64_t row_count = ChooseSampleRowCount(list_count, source_row_count);
   if (row_count > max_row_count) return std::nullopt;
@@ -104,8 +101,12 @@ Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> CreateModel(
   const Metric metric = GetMetric(task.settings);
   if (request.list_count() == 0) {
     co_return co_await task.RunInBackground([&] {
-      return RoutingModel::Create(metric,
-                                  std::exchange(sample, {}).GetVectors());
+      const RowBatch centroids = std::move(sample);  // Freed on this thread.
+      return RoutingModel::Create(
+          metric, centroids.GetVectors(),
+          request.are_centroids_trained()
+              ? ChooseRoutingRule(metric, centroids.GetVectors())
+              : RoutingRule::kExact);
     });
   }
   SIVF_CO_ASSIGN_OR_RETURN(
@@ -155,7 +156,8 @@ absl::StatusOr<std::shared_ptr<const RoutingModel>> AvoidReplacedFingerprints(
   while (is_replaced()) {
     component = std::nextafter(component, target);
     SIVF_ASSIGN_OR_RETURN(
-        model, RoutingModel::Create(model->GetMetric(), {values, dimension}));
+        model, RoutingModel::Create(model->GetMetric(), {values, dimension},
+                                    model->GetRule()));
   }
   return model;
 }
@@ -200,8 +202,9 @@ Task<absl::StatusOr<proto::BuildModelResponse>> BuildModel(
       RowBatch sample, co_await ReadSample(task, stream, source_row_count,
                                            *sample_row_count, request.seed()));
   if (sample.ids.empty()) {
-    if (request.replaced_fingerprints().empty() && request.slices().empty())
+    if (request.replaced_fingerprints().empty() && request.slices().empty()) {
       co_return response;
+    }
     // No command removes the current model, so any valid centroid replaces it.
     std::vector<float> centroid(sample.dimension);
     if (GetMetric(task.settings) == Metric::kCosine) centroid.front() = 1;

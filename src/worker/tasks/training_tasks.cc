@@ -7,9 +7,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "kernels/exact_search.h"
 #include "metadata/manifest.h"
-#include "routing/clustering.h"
+#include "routing/centroid_index.h"
 #include "routing/mini_batch.h"
 #include "worker/peer_methods.h"
 #include "worker/tasks/row_sample.h"
@@ -269,7 +268,7 @@ class Stage {
     co_await ReplaceMeans({});
     SIVF_CO_RETURN_IF_ERROR(co_await FetchCentroids(request.slices()));
     const auto index = co_await task_.RunInBackground([&] {
-      return std::make_unique<ExactIndex>(
+      return std::make_unique<CentroidIndex>(
           metric_, MatrixView{state_.centroids.values, dimension_});
     });
     RowStream stream(task_);
@@ -285,8 +284,7 @@ class Stage {
       SIVF_CO_RETURN_IF_ERROR(co_await AppendNextRows(task_, stream, rows));
       co_await task_.RunInBackground([&] {
         const MatrixView vectors = rows.GetVectors();
-        means.AddRows(vectors,
-                      FindNearestRowsInParallel(*index, vectors, 1, executor),
+        means.AddRows(vectors, index->FindListsInParallel(vectors, 1, executor),
                       executor);
       });
     }
