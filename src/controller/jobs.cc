@@ -73,7 +73,7 @@ Task<absl::Status> FlushAndMerge(const Scope& scope, bool is_full) {
                              co_await LockForJob(scope, {.tail = true}));
     SIVF_CO_RETURN_IF_ERROR(co_await FlushTail(*transaction));
   }
-  if (!is_full) co_return absl::OkStatus();
+  if (!is_full) co_return co_await UpgradeSegments(scope);
   co_return co_await MergeAllSegments(scope);
 }
 

@@ -3,17 +3,17 @@
 #pragma once
 
 #include <algorithm>
-#include <cstring>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <utility>
 
+#include "base/bytes.h"
 #include "base/crc32c.h"
 #include "metadata/manifest.h"
 #include "node/simulated_nodes.h"
-#include "segment/format/section_table.h"
+#include "segment/format/segment.h"
 #include "worker/files/file_key.h"
 
 namespace sivf {
@@ -94,18 +94,15 @@ inline RowBatch ParseStoredRows(const std::string& bytes,
   MemoryFileSystem file_system;
   const auto file = *file_system.OpenFile("s", FileSystem::OpenMode::kCreate);
   SIVF_CHECK(file->WriteAt(0, bytes).ok());
-  const SectionTable table = *SectionTable::Parse(*file, bytes, checksum_seed);
-  RowBatch rows{.dimension = table.GetHeader().dimension};
-  const size_t record_bytes = GetRecordByteCount(rows.dimension);
-  std::vector<float> vector(rows.dimension);
-  for (std::string_view records = *table.GetUnverifiedSection(
-           SectionKind::kRecords, record_bytes, std::nullopt);
-       !records.empty(); records.remove_prefix(record_bytes)) {
-    RowId id = 0;
-    std::memcpy(&id, records.data(), sizeof(id));
-    std::memcpy(vector.data(), &records[sizeof(id)],
-                vector.size() * sizeof(float));
-    rows.AppendRow(id, vector);
+  const size_t dimension =
+      CopyFromBytes<SegmentHeader>(bytes.substr(0, sizeof(SegmentHeader)))
+          .front()
+          .dimension;
+  const auto segment =
+      Segment::OpenWithoutModel(*file, dimension, checksum_seed).value();
+  RowBatch rows{.dimension = dimension};
+  for (RowPosition i = 0; i < segment->GetRowCount(); ++i) {
+    rows.AppendRow(segment->GetRowId(i).value(), segment->GetVector(i).value());
   }
   return rows;
 }

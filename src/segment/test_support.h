@@ -43,28 +43,28 @@ struct SegmentFile {
   SegmentSummary summary;
 };
 
-inline SegmentFile WriteSegmentFile(
-    const RoutingModel& model, const RowBatch& rows,
-    std::span<const ListId> list_ids = {}, size_t thread_count = 1,
-    SegmentFeatures allowed_features = kAllSegmentFeatures) {
+inline SegmentFile WriteSegmentFile(const RoutingModel& model,
+                                    const RowBatch& rows,
+                                    std::span<const ListId> list_ids = {},
+                                    size_t thread_count = 1) {
   MemoryFileSystem file_system;
   ThreadPool pool("writer", thread_count);
   const std::unique_ptr<File> file =
       file_system.OpenFile("segment", FileSystem::OpenMode::kCreate).value();
   const SegmentSummary summary =
-      WriteSegment(model, rows, list_ids, pool, *file, allowed_features)
-          .value();
+      WriteSegment(model, rows, list_ids, pool, *file).value();
   return {ReadWholeFile(file_system, "segment").value(), summary};
 }
 
 inline absl::StatusOr<SegmentPointer> OpenSegment(std::string_view bytes,
-                                                  ModelPointer model) {
+                                                  ModelPointer model,
+                                                  uint32_t checksum_seed = 0) {
   MemoryFileSystem file_system;
   SIVF_ASSIGN_OR_RETURN(
       const std::unique_ptr<File> file,
       file_system.OpenFile("segment", FileSystem::OpenMode::kCreate));
   SIVF_RETURN_IF_ERROR(file->WriteAt(0, bytes));
-  return Segment::Open(*file, std::move(model));
+  return Segment::Open(*file, std::move(model), checksum_seed);
 }
 
 // Stores row i in segment i % `segment_count`.
@@ -95,7 +95,18 @@ inline double ComputeRecall(const Results& actual, const Results& expected) {
   return hit_count / (expected.size() * expected.front().size());
 }
 
-// A search through ScanSegments, by default of all lists in one call.
+// Returns whether a segment stores the candidate in the list that it names.
+inline bool IsInList(std::span<const SegmentPointer> segments,
+                     const Candidate& candidate) {
+  return std::ranges::any_of(segments, [&](const SegmentPointer& segment) {
+    const auto position = segment->FindRow(candidate.id).value();
+    return position.has_value() && segment->GetDirectory().FindListId(
+                                       *position) == candidate.list_index;
+  });
+}
+
+// A search through ScanSegments, by default of all lists in one call. It checks
+// and clears the candidates' list indexes, which brute force does not set.
 struct TestSearch : RowFilter {
   bool IsLive(size_t segment_index, RowPosition position,
               RowId id) const override {
@@ -116,6 +127,7 @@ struct TestSearch : RowFilter {
           {vectors.GetRow(i),
            std::span(list_ids).subspan(i * list_count, list_count), &tops[i]});
     }
+    const std::span<const SegmentPointer> all_segments = segments;
     while (!segments.empty()) {
       call_segments.clear();
       for (; !segments.empty() && call_segments.size() < segments_per_call;
@@ -124,15 +136,22 @@ struct TestSearch : RowFilter {
       }
       for (std::span<ScanQuery> rest = queries; !rest.empty();) {
         const size_t count = std::min(queries_per_call, rest.size());
-        SIVF_RETURN_IF_ERROR(ScanSegments(call_segments, *this, precision,
+        SIVF_RETURN_IF_ERROR(ScanSegments(call_segments, *this, {precision},
                                           rest.first(count),
                                           corrupt_segment_index));
         rest = rest.subspan(count);
       }
     }
     scanned_row_count = queries.front().scanned_row_count;
+    read_row_count = queries.front().read_row_count;
     Results results;
-    for (TopK& top : tops) results.push_back(std::move(top).TakeSorted());
+    for (TopK& top : tops) {
+      results.push_back(std::move(top).TakeSorted());
+      for (Candidate& candidate : results.back()) {
+        SIVF_CHECK(IsInList(all_segments, candidate));
+        candidate.list_index = Candidate::kUnknownList;
+      }
+    }
     return results;
   }
 
@@ -148,6 +167,7 @@ struct TestSearch : RowFilter {
   std::vector<const Segment*> call_segments;
   size_t corrupt_segment_index = SIZE_MAX;
   uint64_t scanned_row_count = 0;  // Of the first query.
+  uint64_t read_row_count = 0;     // Likewise.
 };
 
 // Returns the recall of a quantized scan of all lists.

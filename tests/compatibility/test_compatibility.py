@@ -110,6 +110,33 @@ def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_director
         assert_rows_and_searches_equal(mirror, expected["queries"])
 
 
+def test_old_segments_are_rewritten_by_compact_or_in_the_background(
+    fixture_directory, start_cluster
+):
+    directory = fixture_directory / "cluster"
+    port = read_json(directory / "cluster.json")["port"]
+    cluster = start_cluster(directory=directory, required_port=port)
+    collections = read_json(fixture_directory / "expected.json")
+    for name, expected in collections.items():
+        collection = cluster.get_collection(name)
+        assert not expected["description"]["auto_compaction"]
+        if name == "projected":
+            collection.client.call("PATCH", collection.path, {"auto_compaction": True})
+        else:
+            collection.post("compact")
+
+    def has_old_segment(name: str) -> bool:
+        old_ids = {s["segment_id"] for s in collections[name]["description"]["segments"]}
+        segments = cluster.get_collection(name).describe()["segments"]
+        return any(segment["segment_id"] in old_ids for segment in segments)
+
+    wait_until(lambda: not has_old_segment("projected"), "merges have replaced the old segments")
+    for name, expected in collections.items():
+        assert not has_old_segment(name), name
+        mirror = load_mirror(fixture_directory, cluster.get_collection(name))
+        assert_rows_and_searches_equal(mirror, expected["queries"])
+
+
 @pytest.mark.parametrize("version", ["0.3.0"])
 def test_jobs_that_were_open_fail_and_can_be_submitted_again(fixture_directory, start_cluster):
     directory = fixture_directory / "cluster"

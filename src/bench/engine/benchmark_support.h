@@ -82,12 +82,16 @@ class SegmentSet {
   std::vector<const Segment*> segments_;
 };
 
+struct RowCounts {
+  uint64_t scanned = 0;
+  uint64_t read = 0;
+};
+
 // Scans an equal share of `list_ids` for each query, with all rows live.
-// Returns the number of scanned rows.
-inline uint64_t ScanAllRows(std::span<const Segment* const> segments,
-                            MatrixView vectors,
-                            std::span<const ListId> list_ids,
-                            Precision precision, std::span<TopK> results) {
+inline RowCounts ScanAllRows(std::span<const Segment* const> segments,
+                             MatrixView vectors,
+                             std::span<const ListId> list_ids,
+                             Precision precision, std::span<TopK> results) {
   class AllRowsFilter final : public RowFilter {
     bool IsLive(size_t, RowPosition, RowId) const override { return true; }
   };
@@ -100,12 +104,15 @@ inline uint64_t ScanAllRows(std::span<const Segment* const> segments,
                        &results[i]});
   }
   size_t corrupt_segment_index = 0;
-  SIVF_CHECK(ScanSegments(segments, AllRowsFilter(), precision, queries,
+  SIVF_CHECK(ScanSegments(segments, AllRowsFilter(), {precision}, queries,
                           corrupt_segment_index)
                  .ok());
-  uint64_t row_count = 0;
-  for (const ScanQuery& query : queries) row_count += query.scanned_row_count;
-  return row_count;
+  RowCounts counts;
+  for (const ScanQuery& query : queries) {
+    counts.scanned += query.scanned_row_count;
+    counts.read += query.read_row_count;
+  }
+  return counts;
 }
 
 }  // namespace sivf

@@ -99,7 +99,7 @@ class Workload {
         benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
   }
 
-  // Drops the float32 rows from the page cache before each iteration, so that
+  // Drops the rows from the page cache before each iteration, so that
   // it never holds more than those of kUncachedQueryCount queries.
   void MeasureUncachedRows(benchmark::State& state) {
     const size_t batch_size = state.range(0);
@@ -132,18 +132,19 @@ class Workload {
     }
     state.counters["recall"] = hit_count / (kRecallQueryCount * k);
     state.counters["probed_rows"] =
-        static_cast<double>(probed_row_count_) / kRecallQueryCount;
+        static_cast<double>(row_counts_.scanned) / kRecallQueryCount;
+    state.counters["read_rows"] =
+        static_cast<double>(row_counts_.read) / kRecallQueryCount;
   }
 
  private:
   void EvictRows() const {
     for (size_t index = 0; const Segment* segment : segments_.GetSegments()) {
       // The records begin in the first page of the mapping.
-      char* begin = const_cast<char*>(segment->GetRecord(0));
+      const auto records = segment->GetRecords(0, segment->GetRowCount());
+      char* begin = const_cast<char*>(records.data());
       begin -= reinterpret_cast<uintptr_t>(begin) % getpagesize();
-      SIVF_CHECK(madvise(begin,
-                         segment->GetRecord(segment->GetRowCount()) - begin,
-                         MADV_DONTNEED) == 0);
+      SIVF_CHECK(madvise(begin, records.end() - begin, MADV_DONTNEED) == 0);
       const int descriptor =
           open((options_.directory / std::to_string(index++)).c_str(),
                O_RDONLY | O_CLOEXEC);
@@ -160,7 +161,7 @@ class Workload {
     for (size_t i = first; i < first + count; ++i) {
       results.push_back(has_max_keys ? TopK(k, max_keys_[i]) : TopK(k));
     }
-    probed_row_count_ = ScanAllRows(
+    row_counts_ = ScanAllRows(
         segments_.GetSegments(), queries_.GetVectors().GetRows(first, count),
         std::span(list_ids_).subspan(first * options_.probe_count,
                                      count * options_.probe_count),
@@ -175,7 +176,7 @@ class Workload {
   const std::vector<ListId> list_ids_;
   std::vector<double> max_keys_;  // By query.
   size_t next_query_ = 0;
-  uint64_t probed_row_count_ = 0;  // Of the last search.
+  RowCounts row_counts_;  // Of the last search.
 };
 
 void RunBenchmarks(const Options& options) {

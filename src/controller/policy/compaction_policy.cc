@@ -137,7 +137,11 @@ Segments SelectMergeInputs(const proto::Manifest& manifest,
   for (const proto::SegmentInfo* segment : small) inputs.push_back(*segment);
   if (!inputs.empty()) return inputs;
   for (const proto::SegmentInfo* segment : segments) {
-    if (IsRewriteDue(manifest, *segment)) return {*segment};
+    if (IsRewriteDue(manifest, *segment) ||
+        (HasLegacyFormat(*segment) &&
+         !IsSegmentLocked(manifest, segment->segment_id()))) {
+      return {*segment};
+    }
   }
   return {};
 }
@@ -305,6 +309,7 @@ std::vector<Segments> PlanFullCompaction(const Segments& segments,
   for (const auto& [fingerprint, inputs] : GroupByFingerprint(segments)) {
     for (Segments& group : PackSegments(inputs, segment_rows)) {
       if (std::ranges::any_of(group, HasDeletedRows) ||
+          std::ranges::any_of(group, HasLegacyFormat) ||
           CountOutputs(CountUnmarkedRows(group), segment_rows) < group.size()) {
         plan.push_back(std::move(group));
       }

@@ -31,6 +31,11 @@ uint64_t CountUnmarkedRows(const proto::SegmentInfo& segment);
 uint64_t CountUnmarkedRows(const Segments& segments);
 uint64_t CountUnmarkedRows(const proto::Manifest& manifest);
 
+// Such a segment is scanned exactly until a merge rewrites it.
+inline bool HasLegacyFormat(const proto::SegmentInfo& segment) {
+  return !segment.has_current_format();
+}
+
 struct TailState {
   uint64_t live_row_count = 0;
   uint64_t stored_row_count = 0;  // Including removed rows.
@@ -57,14 +62,15 @@ bool IsRoutineMerge(const Segments& inputs);
 
 // Returns the inputs of the background merges of the next transaction, smallest
 // first. Those of one merge are unlocked, have one fingerprint and shard, and
-// are either several small segments or one with many deleted rows.
+// are either several small segments or one with many deleted rows or a legacy
+// format.
 std::vector<Segments> PlanMerges(const proto::Manifest& manifest,
                                  uint64_t merge_factor = kMergeFactor);
 
 // Returns groups of segments with one fingerprint each. Rewriting each group to
-// equal segments of at most `segment_rows` rows leaves no deleted row and few
-// segments, for which the function returns no group. Requires bitmaps that mark
-// every row that is not live.
+// equal segments of at most `segment_rows` rows leaves no deleted row, no
+// legacy format and few segments, for which the function returns no group.
+// Requires bitmaps that mark every row that is not live.
 std::vector<Segments> PlanFullCompaction(const Segments& segments,
                                          uint64_t segment_rows);
 

@@ -45,6 +45,18 @@ std::vector<Segments> PlanFullCompaction(const proto::Manifest& manifest) {
                                   manifest.settings().segment_rows());
 }
 
+TEST(MergePolicyTest, RewritesAFullSegmentOfALegacyFormat) {
+  proto::Manifest manifest = MakeTestManifest();
+  AddTestSegment(manifest, 500'000);
+  AddTestSegment(manifest, 500'000).clear_has_current_format();
+  EXPECT_THAT(GetSegmentIds(SelectMergeInputs(manifest)), ElementsAre(2));
+  ASSERT_THAT(PlanFullCompaction(manifest), SizeIs(1));
+  EXPECT_THAT(GetSegmentIds(PlanFullCompaction(manifest)[0]), ElementsAre(2));
+  EXPECT_THAT(SelectReclaimableSegments(manifest), IsEmpty());
+  manifest.mutable_settings()->set_auto_compaction(false);
+  EXPECT_THAT(PlanMerges(manifest), IsEmpty());
+}
+
 TEST(FlushPolicyTest, FlushesByStoredRowsBytesOrAge) {
   proto::Manifest manifest = MakeTestManifest();
   EXPECT_FALSE(ShouldFlush(manifest, {29'999, 29'999, 29s}));

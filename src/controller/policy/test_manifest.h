@@ -30,6 +30,7 @@ inline proto::SegmentInfo& AddTestSegment(proto::Manifest& manifest,
   proto::SegmentInfo& segment = *manifest.add_segments();
   segment.set_segment_id(manifest.last_segment_id());
   segment.set_fingerprint("a");
+  segment.set_has_current_format(true);
   segment.set_row_count(row_count);
   segment.mutable_file()->set_byte_count(
       row_count * manifest.settings().dimension() * sizeof(float));

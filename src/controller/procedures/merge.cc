@@ -158,6 +158,25 @@ Task<absl::Status> MergeAllSegments(const Scope& job) {
       std::move(edit), Pacing::kFullSpeed);
 }
 
+Task<absl::Status> UpgradeSegments(const Scope& job) {
+  constexpr size_t kMaxSegmentsPerCommit = 16;
+  while (std::ranges::any_of(job.term.GetManifest()->segments(),
+                             HasLegacyFormat)) {
+    job.ReportProgress("rewriting segments of an earlier format");
+    SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                             co_await LockForJob(job, {.segments = true}));
+    std::vector<Segments> groups;
+    for (const proto::SegmentInfo& segment : transaction->GetSegments()) {
+      if (HasLegacyFormat(segment) && groups.size() < kMaxSegmentsPerCommit) {
+        groups.emplace_back(1, segment);
+      }
+    }
+    SIVF_CO_RETURN_IF_ERROR(co_await RewriteGroups(
+        *transaction, std::move(groups), {}, Pacing::kFullSpeed));
+  }
+  co_return absl::OkStatus();
+}
+
 Task<absl::Status> ReclaimSegments(Term& term, Segments segments) {
   return RewriteSeparately(term, std::move(segments),
                            [&term](SegmentId segment_id) {

@@ -16,6 +16,9 @@ Task<absl::Status> MergeSegments(Term& term, std::vector<Segments> groups);
 // Changes no segment if there is nothing to gain.
 Task<absl::Status> MergeAllSegments(const Scope& job);
 
+// Rewrites each segment that has a legacy format, a few per commit.
+Task<absl::Status> UpgradeSegments(const Scope& job);
+
 // These rewrite segments without their deleted rows, one per commit and the
 // smallest first, so they need the disk space of only one output. The first is
 // background work. The second takes all segments that have deleted rows.

@@ -9,16 +9,18 @@
 #include "attributes/columns.h"
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "codec/codec.h"
+#include "kernels/float16.h"
 #include "kernels/resident_buffer.h"
 #include "routing/list_assignment.h"
-#include "segment/build/list_encoder.h"
-#include "segment/format/list_directory.h"
+#include "segment/build/list_builder.h"
 #include "segment/format/segment_format.h"
+#include "segment/format/vector_index.h"
 
 namespace sivf {
 namespace {
 
-constexpr size_t kRowsPerEncodingTask = 16384;
+constexpr size_t kRowsPerEncodingTask = 2048;
 constexpr size_t kRowsPerCopyingTask = 256;
 // Bounds the buffer of records.
 constexpr size_t kWriteByteCount = size_t{8} << 20;
@@ -26,15 +28,16 @@ constexpr size_t kWriteByteCount = size_t{8} << 20;
 constexpr size_t kPrefetchRowCount = 8;
 constexpr uint32_t kRowSectionCount = 3;  // Records, row IDs and ID index.
 
-// The order of the kept rows in the file: by list ID, then by block.
+// The order of the kept rows in the file: by list ID, then as ListEntry says.
 struct RowLayout {
   std::vector<uint32_t> input_indexes;  // By position.
   std::vector<ListEntry> lists;
 };
 
 struct EncodedLists {
-  std::vector<uint32_t> codes;
-  std::vector<uint32_t> refinements;
+  std::string codes;
+  VectorIndex vector_index;
+  std::vector<DuplicateRun> duplicates;
 };
 
 // Appends to a file and maintains its checksum and section table.
@@ -123,49 +126,58 @@ RowLayout ComputeLayout(std::span<const uint32_t> kept_indexes,
   return layout;
 }
 
-// Also sorts the rows of each list by block, and sets the lists' encodings.
-EncodedLists EncodeLists(const RoutingModel& model,
-                         const LayoutSelection& selection, MatrixView rows,
+// Also orders the rows of each list, and completes the lists' entries.
+EncodedLists EncodeLists(const RoutingModel& model, MatrixView rows,
                          Executor& executor, RowLayout& layout) {
   const size_t row_count = layout.input_indexes.size();
-  const CodeLayout& code_layout = selection.layout;
-  EncodedLists encoded;
-  encoded.refinements.resize(row_count * code_layout.refinement_word_count);
   const std::span<ListEntry> lists = layout.lists;
-  std::vector<std::vector<uint32_t>> list_codes(lists.size());
+  const auto get_begin = [&](size_t i) {
+    return i == 0 ? 0 : lists[i - 1].end;
+  };
+  std::vector<BuiltList> built_lists(lists.size());
   // A task takes the lists whose last row is in its range.
-  ForEachRange(
-      executor, row_count, kRowsPerEncodingTask,
-      [&](size_t first, size_t last) {
-        ListEncoder encoder(model, selection, rows);
-        for (size_t i =
-                 std::ranges::upper_bound(lists, first, {}, &ListEntry::end) -
-                 lists.begin();
-             i < lists.size() && lists[i].end <= last; ++i) {
-          const size_t begin = i == 0 ? 0 : lists[i - 1].end;
-          lists[i].encoding = encoder.EncodeList(
-              {.list_id = lists[i].list_id,
-               .input_indexes = {&layout.input_indexes[begin],
-                                 lists[i].end - begin},
-               .codes = list_codes[i],
-               .refinements =
-                   &encoded.refinements[begin *
-                                        code_layout.refinement_word_count]});
-        }
-      });
-  const ListDirectory directory(lists, code_layout);
-  encoded.codes.resize(directory.GetCodeWordCount());
+  ForEachRange(executor, row_count, kRowsPerEncodingTask,
+               [&](size_t first, size_t last) {
+                 for (size_t i = std::ranges::upper_bound(lists, first, {},
+                                                          &ListEntry::end) -
+                                 lists.begin();
+                      i < lists.size() && lists[i].end <= last; ++i) {
+                   built_lists[i] = BuildList(model, lists[i].list_id, rows,
+                                              std::span(layout.input_indexes)
+                                                  .first(lists[i].end)
+                                                  .subspan(get_begin(i)),
+                                              executor);
+                 }
+               });
+  size_t distinct_row_count = 0;
+  size_t code_byte_count = 0;
+  for (const BuiltList& list : built_lists) {
+    distinct_row_count += list.hashes.size();
+    code_byte_count += list.codes.size();
+  }
+  EncodedLists encoded = {.vector_index = {distinct_row_count, row_count}};
+  encoded.codes.reserve(code_byte_count);
   for (size_t i = 0; i < lists.size(); ++i) {
-    std::ranges::copy(
-        list_codes[i],
-        &encoded.codes[directory.FindEntry(lists[i].list_id)->code_offset]);
+    const BuiltList list = std::move(built_lists[i]);
+    const RowPosition begin = get_begin(i);
+    encoded.codes += list.codes;
+    for (RowPosition position = begin; const uint64_t hash : list.hashes) {
+      encoded.vector_index.InsertRow(hash, position++);
+    }
+    for (const DuplicateRun& run : list.duplicates) {
+      encoded.duplicates.push_back(
+          {begin + run.original, begin + run.begin, begin + run.end});
+    }
+    lists[i].radius = list.radius;
+    lists[i].distinct_row_count = list.hashes.size();
+    lists[i].code_end = encoded.codes.size() / kSectionAlignment;
   }
   return encoded;
 }
 
 void CopyRecords(const RowBatch& rows, const RowLayout& layout,
-                 uint32_t checksum_seed, RowPosition begin, RowPosition end,
-                 char* output) {
+                 const SegmentHeader& header, uint32_t checksum_seed,
+                 RowPosition begin, RowPosition end, char* output) {
   const auto append = [&output](const auto& values) {
     output = std::ranges::copy(ViewAsBytes(values), output).out;
   };
@@ -181,21 +193,24 @@ void CopyRecords(const RowBatch& rows, const RowLayout& layout,
     const std::span<const float> vector = vectors.GetRow(index);
     const char* const record = output;
     append(std::array{rows.ids[index]});
-    append(vector);
+    if (header.HasFeature(kFloat16Feature)) {
+      NarrowToFloat16(vector, output);
+      output += vector.size() * kFloat16ByteCount;
+    } else {
+      append(vector);
+    }
     append(std::array{
-        checksum_seed != 0
-            ? ComputeRecordChecksum(checksum_seed, position, {record, output})
-            : RecordChecksum(vector).ComputeValue(position, rows.ids[index],
-                                                  vector)});
+        ComputeRecordChecksum(checksum_seed, position, {record, output})});
   }
 }
 
 // Writes end at multiples of the huge page size, so the page cache can use huge
 // pages.
 absl::Status WriteRecords(const RowBatch& rows, const RowLayout& layout,
-                          Executor& executor, SectionWriter& writer) {
+                          const SegmentHeader& header, Executor& executor,
+                          SectionWriter& writer) {
   const size_t row_count = layout.input_indexes.size();
-  const size_t record_byte_count = GetRecordByteCount(rows.dimension);
+  const size_t record_byte_count = header.GetRecordByteCount();
   SIVF_RETURN_IF_ERROR(writer.BeginSection(SectionKind::kRecords, 0,
                                            row_count * record_byte_count));
   const size_t rows_per_write = kWriteByteCount / record_byte_count;
@@ -206,7 +221,7 @@ absl::Status WriteRecords(const RowBatch& rows, const RowLayout& layout,
     records.resize(offset + count * record_byte_count);
     ForEachRange(executor, count, kRowsPerCopyingTask,
                  [&](size_t begin, size_t end) {
-                   CopyRecords(rows, layout, writer.GetChecksumSeed(),
+                   CopyRecords(rows, layout, header, writer.GetChecksumSeed(),
                                first + begin, first + end,
                                &records[offset + begin * record_byte_count]);
                  });
@@ -249,23 +264,21 @@ std::string SerializeAttributes(const RowBatch& rows, const RowLayout& layout) {
   return AttributeColumns::Serialize(records);
 }
 
-SegmentHeader MakeHeader(const RoutingModel& model, const RowLayout& layout,
-                         const CodeLayout& code_layout, uint16_t section_count,
-                         uint32_t checksum_seed) {
-  SegmentFeatures features = kNoSegmentFeatures;
-  if (code_layout.IsWide()) features |= kWideProjectionFeature;
-  if (checksum_seed != 0) features |= kSeededChecksumFeature;
+SegmentHeader MakeHeader(const RoutingModel& model, MatrixView rows,
+                         const RowLayout& layout, uint16_t section_count) {
   SegmentHeader header = {
-      .version = GetSegmentVersion(features),
+      .version = kSegmentVersion,
       .section_count = section_count,
-      .features = features,
+      .features = kSeededChecksumFeature,
       .row_count = layout.input_indexes.size(),
       .dimension = static_cast<uint16_t>(model.GetDimension()),
-      .axis_group_count =
-          static_cast<uint16_t>(code_layout.axis_count / kNarrowAxisCount),
-      .centroid_checksum =
-          ComputeCentroidChecksum(model, layout.lists, code_layout.axis_count),
+      .centroid_checksum = ComputeCentroidChecksum(model, layout.lists),
   };
+  if (std::ranges::all_of(layout.input_indexes, [&](uint32_t index) {
+        return AreExactInFloat16(rows.GetRow(index));
+      })) {
+    header.features |= kFloat16Feature;
+  }
   model.GetFingerprint().copy(header.fingerprint.data(),
                               header.fingerprint.size());
   return header;
@@ -277,13 +290,9 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
                                             const RowBatch& rows,
                                             std::span<const ListId> list_ids,
                                             Executor& executor, File& file,
-                                            SegmentFeatures allowed_features,
                                             uint32_t checksum_seed) {
-  SIVF_CHECK(checksum_seed == 0 ||
-             (allowed_features & kSeededChecksumFeature) != 0);
   SIVF_CHECK(!rows.ids.empty() && rows.ids.size() <= kMaxSegmentRowCount);
   SIVF_CHECK(rows.dimension == model.GetDimension());
-  SIVF_CHECK(rows.dimension <= kMaxRotatedDimension);
   std::vector<ListId> assigned_list_ids;
   if (list_ids.empty()) {
     assigned_list_ids =
@@ -294,26 +303,26 @@ absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
   const std::vector<uint32_t> kept_indexes = SelectKeptRows(rows.ids);
   RowLayout layout =
       ComputeLayout(kept_indexes, list_ids, model.GetListCount());
-  const LayoutSelection selection =
-      SelectCodeLayout(model, rows.GetVectors(), kept_indexes, list_ids,
-                       (allowed_features & kWideProjectionFeature) != 0);
   const EncodedLists encoded =
-      EncodeLists(model, selection, rows.GetVectors(), executor, layout);
+      EncodeLists(model, rows.GetVectors(), executor, layout);
 
-  const std::string attributes = SerializeAttributes(rows, layout);
+  const std::array codec_id = {model.GetCodec().GetId()};
   std::vector<std::pair<SectionKind, std::string_view>> sections = {
       {SectionKind::kLists, ViewAsBytes(layout.lists)},
-      {SectionKind::kCodes, ViewAsBytes(encoded.codes)},
-      {SectionKind::kRefinements, ViewAsBytes(encoded.refinements)},
-      {SectionKind::kAttributes, attributes}};
-  std::erase_if(sections,
-                [](const auto& section) { return section.second.empty(); });
-  const std::array header = {MakeHeader(model, layout, selection.layout,
-                                        kRowSectionCount + sections.size(),
-                                        checksum_seed)};
+      {SectionKind::kCodecId, ViewAsBytes(codec_id)},
+      {SectionKind::kListCodes, encoded.codes},
+      {SectionKind::kVectorIndex, ViewAsBytes(encoded.vector_index.GetSlots())},
+      {SectionKind::kDuplicates, ViewAsBytes(encoded.duplicates)}};
+  const std::string attributes = SerializeAttributes(rows, layout);
+  if (!attributes.empty()) {
+    sections.emplace_back(SectionKind::kAttributes, attributes);
+  }
+  const std::array header = {MakeHeader(model, rows.GetVectors(), layout,
+                                        kRowSectionCount + sections.size())};
   SectionWriter writer(file, checksum_seed);
   SIVF_RETURN_IF_ERROR(writer.AppendBytes(ViewAsBytes(header)));
-  SIVF_RETURN_IF_ERROR(WriteRecords(rows, layout, executor, writer));
+  SIVF_RETURN_IF_ERROR(
+      WriteRecords(rows, layout, header.front(), executor, writer));
   SIVF_RETURN_IF_ERROR(WriteRowIds(rows.ids, kept_indexes, layout, writer));
   for (const auto& [kind, bytes] : sections) {
     SIVF_RETURN_IF_ERROR(writer.AppendSection(kind, bytes));

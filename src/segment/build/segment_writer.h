@@ -26,13 +26,13 @@ struct SegmentSummary {
 // Writes a segment to the empty `file`, without syncing it. Of rows with equal
 // IDs, the last is kept. `list_ids` is either empty or the result of
 // model.AssignLists for `rows`. The bytes depend only on the model, the kept
-// rows and the last two parameters. Requires between 1 and 2^31 valid rows of
-// the model's dimension. A `checksum_seed` other than 0 ties the contents to
-// one file, and requires that `allowed_features` has kSeededChecksumFeature.
-absl::StatusOr<SegmentSummary> WriteSegment(
-    const RoutingModel& model, const RowBatch& rows,
-    std::span<const ListId> list_ids, Executor& executor, File& file,
-    SegmentFeatures allowed_features = kAllSegmentFeatures,
-    uint32_t checksum_seed = 0);
+// rows and `checksum_seed`, which ties the contents to one file. Components are
+// stored as float16 if that changes no bit of any row. Requires between 1 and
+// 2^31 valid rows of the model's dimension.
+absl::StatusOr<SegmentSummary> WriteSegment(const RoutingModel& model,
+                                            const RowBatch& rows,
+                                            std::span<const ListId> list_ids,
+                                            Executor& executor, File& file,
+                                            uint32_t checksum_seed = 0);
 
 }  // namespace sivf

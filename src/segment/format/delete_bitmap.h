@@ -28,10 +28,6 @@ class DeleteBitmap {
     return ((words_[position / 64] >> (position % 64)) & 1) != 0;
   }
 
-  void PrefetchPosition(RowPosition position) const {
-    __builtin_prefetch(&words_[position / 64]);
-  }
-
   // Idempotent.
   void MarkDeleted(RowPosition position);
 

@@ -1,31 +1,31 @@
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <cstdint>
 #include <span>
 #include <utility>
 #include <vector>
 
-#include "segment/format/calibrated_range.h"
-#include "segment/format/code_layout.h"
 #include "segment/format/segment_format.h"
 
 namespace sivf {
 
-// Maps list IDs to entries in constant time, with 24 bytes per non-empty list
+// Maps list IDs to entries in constant time, with 16 bytes per non-empty list
 // and 2 bits per list up to the last non-empty one.
 class ListDirectory {
  public:
   struct Entry {
-    uint64_t code_offset = 0;  // In words; see CodeLayout::AlignList.
+    ListId list_id = 0;
     RowPosition begin = 0;
-    ListEncoding encoding;
+    uint32_t code_begin = 0;  // The previous ListEntry::code_end.
+    float radius = 0;
   };
 
   ListDirectory() = default;
 
   // Requires at least one entry, and ascending list IDs and ends.
-  ListDirectory(std::span<const ListEntry> lists, const CodeLayout& layout)
+  explicit ListDirectory(std::span<const ListEntry> lists)
       : first_list_id_(lists.front().list_id),
         last_list_id_(lists.back().list_id),
         groups_(last_list_id_ / kGroupSize + 1) {
@@ -34,29 +34,15 @@ class ListDirectory {
     for (const ListEntry& list : lists) {
       groups_[list.list_id / kGroupSize].non_empty_bits |=
           1U << (list.list_id % kGroupSize);
-      const bool is_divided = list.encoding.IsDivided();
-      const uint64_t offset =
-          CodeLayout::AlignList(next.code_offset, is_divided);
-      entries_.push_back({offset, next.begin, list.encoding});
-      next = {
-          offset + layout.GetListWordCount(list.end - next.begin, is_divided),
-          list.end};
+      entries_.push_back(
+          {list.list_id, next.begin, next.code_begin, list.radius});
+      next = {.begin = list.end, .code_begin = list.code_end};
     }
     entries_.push_back(next);
     uint32_t rank = 0;
     for (Group& group : groups_) {
       group.rank = rank;
       rank += std::popcount(group.non_empty_bits);
-    }
-  }
-
-  // Sets the range share of each divided list from the segment's `codes`.
-  void MeasureRangeShares(const CodeLayout& layout, const uint32_t* codes) {
-    for (size_t i = 0; i + 1 < entries_.size(); ++i) {
-      auto& [code_offset, begin, encoding] = entries_[i];
-      if (!encoding.IsDivided()) continue;
-      encoding.range_share = MeasureRangeShare(
-          layout, encoding, codes + code_offset, entries_[i + 1].begin - begin);
     }
   }
 
@@ -68,7 +54,11 @@ class ListDirectory {
     return groups_.size() * sizeof(Group) + entries_.size() * sizeof(Entry);
   }
 
-  uint64_t GetCodeWordCount() const { return entries_.back().code_offset; }
+  // Returns the list of the row at `position`, in logarithmic time.
+  ListId FindListId(RowPosition position) const {
+    return std::ranges::upper_bound(entries_, position, {}, &Entry::begin)[-1]
+        .list_id;
+  }
 
   // Returns the position of the first row whose list ID is at least `list_id`.
   RowPosition GetListBegin(ListId list_id) const {

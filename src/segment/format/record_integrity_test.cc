@@ -2,6 +2,7 @@
 
 #include "base/temporary_directory.h"
 #include "base/test_support.h"
+#include "segment/format/legacy_test_support.h"
 #include "segment/test_support.h"
 
 namespace sivf {
@@ -11,10 +12,11 @@ constexpr auto kDataLoss = absl::StatusCode::kDataLoss;
 constexpr size_t kRowCount = 8;
 constexpr size_t kDimension = 19;
 constexpr size_t kRecordsOffset = 2 * kSectionAlignment;
-constexpr size_t kRecordByteCount = GetRecordByteCount(kDimension);
+constexpr size_t kRecordByteCount =
+    SegmentHeader{.dimension = kDimension}.GetRecordByteCount();
 
 // Uses real files, because only their mappings show later writes. The model has
-// one list, so the IDs determine the positions.
+// one list. Files with the seed 0 have version 1.
 class RecordIntegrityTest : public testing::Test {
  protected:
   std::unique_ptr<File> WriteFile(const RowBatch& rows, uint32_t seed) {
@@ -24,8 +26,10 @@ class RecordIntegrityTest : public testing::Test {
                       FileSystem::OpenMode::kCreate)
             .value();
     ThreadPool pool("writer", 1);
-    EXPECT_OK(WriteSegment(*model_, rows, {}, pool, *file, kAllSegmentFeatures,
-                           seed));
+    EXPECT_OK(
+        seed == 0
+            ? file->WriteAt(0, SerializeLegacySegment(*model_, rows, seed))
+            : WriteSegment(*model_, rows, {}, pool, *file, seed).status());
     return file;
   }
 

@@ -6,33 +6,44 @@
 
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "segment/format/legacy_format.h"
 
 namespace sivf {
 namespace {
 
 constexpr uint64_t kChunkByteCount = uint64_t{1} << 19;
 
+bool AreFeaturesConsistent(const SegmentHeader& header) {
+  const bool is_wide = header.HasFeature(kWideProjectionFeature);
+  if (header.version == kSegmentVersion) {
+    return header.HasFeature(kSeededChecksumFeature) && !is_wide &&
+           header.axis_group_count == 0;
+  }
+  // Version 1 is version 2 without features.
+  return (header.version == 1) == (header.features == 0) &&
+         !header.HasFeature(kFloat16Feature) &&
+         is_wide == (header.axis_group_count > 1);
+}
+
 absl::Status ValidateHeader(const SegmentHeader& header) {
   if (header.magic != kSegmentMagic) {
     return absl::DataLossError("segment does not begin with the magic number");
   }
-  if (header.version < 1 || header.version > kMaxSegmentVersion) {
+  if (header.version < 1 || header.version > kSegmentVersion) {
     return absl::DataLossError(
         absl::StrFormat("segment has format version %d, expected 1 to %d",
-                        header.version, kMaxSegmentVersion));
+                        header.version, kSegmentVersion));
   }
   if ((header.features & ~kAllSegmentFeatures) != 0) {
     return absl::DataLossError(absl::StrFormat(
         "segment has the unknown feature flags %#x; upgrade this node",
         header.features & ~kAllSegmentFeatures));
   }
-  const bool is_wide = (header.features & kWideProjectionFeature) != 0;
-  if (header.version != GetSegmentVersion(header.features) ||
-      is_wide != (header.GetAxisCount() > kNarrowAxisCount)) {
+  if (!AreFeaturesConsistent(header)) {
     return absl::DataLossError(absl::StrFormat(
         "segment has the feature flags %#x, which contradict its format "
         "version %d or its %d principal axes",
-        header.features, header.version, header.GetAxisCount()));
+        header.features, header.version, GetLegacyAxisCount(header)));
   }
   if (header.row_count < 1 || header.row_count > kMaxSegmentRowCount) {
     return absl::DataLossError(
@@ -66,7 +77,7 @@ absl::StatusOr<SectionTable> SectionTable::Parse(const File& file,
   }
   std::memcpy(&table.header_, file_bytes.data(), sizeof(SegmentHeader));
   SIVF_RETURN_IF_ERROR(ValidateHeader(table.header_));
-  if ((table.header_.features & kSeededChecksumFeature) != 0) {
+  if (table.header_.HasFeature(kSeededChecksumFeature)) {
     table.checksum_seed_ = checksum_seed;
   }
 

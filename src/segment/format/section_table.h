@@ -42,6 +42,18 @@ class SectionTable {
   absl::StatusOr<std::vector<uint32_t>> ComputeBlockChecksums(
       SectionKind kind, size_t block_byte_count) const;
 
+  // Returns a verified copy of a section; see GetUnverifiedSection.
+  template <typename T>
+  absl::StatusOr<std::vector<T>> ReadArray(
+      SectionKind kind, std::optional<uint64_t> element_count = {}) const {
+    SIVF_ASSIGN_OR_RETURN(const std::string_view bytes,
+                          GetUnverifiedSection(kind, sizeof(T), element_count));
+    std::vector<T> values(bytes.size() / sizeof(T));
+    SIVF_RETURN_IF_ERROR(
+        CopySection(kind, reinterpret_cast<char*>(values.data())));
+    return values;
+  }
+
  private:
   // Reads into `output`, or into a reused buffer if that is null.
   absl::Status ReadSection(

@@ -9,7 +9,8 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "kernels/code_basis.h"
+#include "kernels/float16.h"
+#include "segment/format/legacy_format.h"
 #include "segment/format/section_table.h"
 
 namespace sivf {
@@ -22,18 +23,6 @@ constexpr size_t kMaxSampleRowCount = 32;
 
 constexpr size_t kReadByteCount = size_t{1} << 19;
 
-template <typename T>
-absl::StatusOr<std::vector<T>> ReadArray(const SectionTable& table,
-                                         SectionKind kind) {
-  SIVF_ASSIGN_OR_RETURN(
-      const std::string_view bytes,
-      table.GetUnverifiedSection(kind, sizeof(T), std::nullopt));
-  std::vector<T> values(bytes.size() / sizeof(T));
-  SIVF_RETURN_IF_ERROR(
-      table.CopySection(kind, reinterpret_cast<char*>(values.data())));
-  return values;
-}
-
 // Maps a section that has one element per row.
 template <typename T>
 absl::StatusOr<VerifiedArray<T>> MapArray(const SectionTable& table,
@@ -45,12 +34,6 @@ absl::StatusOr<VerifiedArray<T>> MapArray(const SectionTable& table,
       std::vector<uint32_t> checksums,
       table.ComputeBlockChecksums(kind, kVerifiedBlockByteCount));
   return VerifiedArray<T>(bytes, std::move(checksums));
-}
-
-// Returns the resident size of a section. The gap after it aligns the next, and
-// covers the kernels' reads past the end.
-size_t AddGap(std::string_view section) {
-  return (section.size() / kSectionAlignment + 2) * kSectionAlignment;
 }
 
 absl::Status MakeCorruptIndexError() {
@@ -71,15 +54,22 @@ absl::Status VerifyModel(const SegmentHeader& header,
         absl::StrFormat("segment has fingerprint %s, expected %s", fingerprint,
                         model.GetFingerprint()));
   }
-  SIVF_RETURN_IF_ERROR(VerifyDimension(header, model.GetDimension()));
-  if (header.GetAxisCount() != 0 &&
-      !model.GetCodeBasis().SupportsAxisCount(header.GetAxisCount())) {
-    return absl::DataLossError(absl::StrFormat(
-        "segment has codes of %d axes, but fingerprint %s has no principal "
-        "axes of that count",
-        header.GetAxisCount(), fingerprint));
+  return VerifyDimension(header, model.GetDimension());
+}
+
+absl::Status VerifyCentroids(const SegmentHeader& header,
+                             const RoutingModel& model,
+                             std::span<const ListEntry> lists) {
+  uint32_t checksum = 0;
+  if (header.version < kSegmentVersion) {
+    SIVF_ASSIGN_OR_RETURN(checksum, ComputeLegacyBasisChecksum(header, model));
   }
-  return absl::OkStatus();
+  checksum = ComputeCentroidChecksum(model, lists, checksum);
+  if (checksum == header.centroid_checksum) return absl::OkStatus();
+  return absl::DataLossError(absl::StrFormat(
+      "segment was encoded with centroids of checksum %08x, but those of "
+      "fingerprint %s have checksum %08x",
+      header.centroid_checksum, model.GetFingerprint(), checksum));
 }
 
 // Returns whether `lists` are ascending, non-empty and cover all rows.
@@ -95,9 +85,11 @@ bool AreListsValid(std::span<const ListEntry> lists, size_t list_count,
 
 }  // namespace
 
-Segment::Segment(size_t dimension, std::shared_ptr<const RoutingModel> model,
+Segment::Segment(const SegmentHeader& header,
+                 std::shared_ptr<const RoutingModel> model,
                  std::unique_ptr<MappedFile> mapping)
-    : dimension_(dimension),
+    : header_(header),
+      record_byte_count_(header.GetRecordByteCount()),
       model_(std::move(model)),
       mapping_(std::move(mapping)) {}
 
@@ -109,11 +101,10 @@ absl::StatusOr<std::shared_ptr<const Segment>> Segment::Open(
       const SectionTable table,
       SectionTable::Parse(file, mapping->GetBytes(), checksum_seed));
   SIVF_RETURN_IF_ERROR(VerifyModel(table.GetHeader(), *model));
-  std::shared_ptr<Segment> segment(new Segment(
-      table.GetHeader().dimension, std::move(model), std::move(mapping)));
+  std::shared_ptr<Segment> segment(
+      new Segment(table.GetHeader(), std::move(model), std::move(mapping)));
   SIVF_RETURN_IF_ERROR(segment->LoadLists(table));
   SIVF_RETURN_IF_ERROR(segment->LoadRows(file, table));
-  SIVF_RETURN_IF_ERROR(segment->LoadCodes(table));
   SIVF_RETURN_IF_ERROR(segment->LoadAttributes(table));
   SIVF_RETURN_IF_ERROR(segment->VerifyAssignments());
   return segment;
@@ -127,97 +118,67 @@ absl::StatusOr<std::shared_ptr<const Segment>> Segment::OpenWithoutModel(
       SectionTable::Parse(file, mapping->GetBytes(), checksum_seed));
   SIVF_RETURN_IF_ERROR(VerifyDimension(table.GetHeader(), dimension));
   std::shared_ptr<Segment> segment(
-      new Segment(dimension, /*model=*/nullptr, std::move(mapping)));
+      new Segment(table.GetHeader(), /*model=*/nullptr, std::move(mapping)));
   SIVF_RETURN_IF_ERROR(segment->LoadRows(file, table));
   SIVF_RETURN_IF_ERROR(segment->LoadAttributes(table));
   return segment;
 }
 
 absl::Status Segment::LoadLists(const SectionTable& table) {
-  const SegmentHeader& header = table.GetHeader();
   SIVF_ASSIGN_OR_RETURN(const std::vector<ListEntry> lists,
-                        ReadArray<ListEntry>(table, SectionKind::kLists));
-  if (!AreListsValid(lists, model_->GetListCount(), header.row_count)) {
+                        table.ReadArray<ListEntry>(SectionKind::kLists));
+  if (!AreListsValid(lists, model_->GetListCount(), GetRowCount())) {
     return absl::DataLossError(absl::StrFormat(
         "segment list directory does not divide %d rows among %d lists",
-        header.row_count, model_->GetListCount()));
+        GetRowCount(), model_->GetListCount()));
   }
-  const uint32_t checksum =
-      ComputeCentroidChecksum(*model_, lists, header.GetAxisCount());
-  if (checksum != header.centroid_checksum) {
-    return absl::DataLossError(absl::StrFormat(
-        "segment was encoded with centroids of checksum %08x, but those of "
-        "fingerprint %s have checksum %08x",
-        header.centroid_checksum, model_->GetFingerprint(), checksum));
+  SIVF_RETURN_IF_ERROR(VerifyCentroids(header_, *model_, lists));
+  directory_ = ListDirectory(lists);
+  if (header_.version == kSegmentVersion) {
+    SIVF_ASSIGN_OR_RETURN(codes_,
+                          SegmentCodes::Load(table, lists, model_->GetCodec()));
   }
-  layout_ = MakeCodeLayout(dimension_, header.GetAxisCount());
-  directory_ = ListDirectory(lists, layout_);
   return absl::OkStatus();
 }
 
 absl::Status Segment::LoadRows(const File& file, const SectionTable& table) {
   checksum_seed_ = table.GetChecksumSeed();
-  row_count_ = table.GetHeader().row_count;
   SIVF_ASSIGN_OR_RETURN(
       const std::string_view records,
-      table.GetUnverifiedSection(SectionKind::kRecords,
-                                 GetRecordByteCount(dimension_), row_count_));
+      table.GetUnverifiedSection(SectionKind::kRecords, record_byte_count_,
+                                 GetRowCount()));
   records_ = records.data();
   SIVF_ASSIGN_OR_RETURN(row_ids_, MapArray<RowId>(table, SectionKind::kRowIds));
   SIVF_ASSIGN_OR_RETURN(id_index_,
                         MapArray<RowPosition>(table, SectionKind::kIdIndex));
-  if (HasChecksumSeed()) return absl::OkStatus();
+  if (header_.HasFeature(kSeededChecksumFeature)) return absl::OkStatus();
   return ComputeRowChecksums(file, records_ - GetFileBytes().data());
 }
 
 absl::Status Segment::ComputeRowChecksums(const File& file,
                                           uint64_t records_offset) {
-  const size_t record_byte_count = GetRecordByteCount(dimension_);
-  const size_t chunk_row_count = (kReadByteCount / record_byte_count) + 1;
-  row_checksums_.resize(row_count_);
+  const size_t chunk_row_count = (kReadByteCount / record_byte_count_) + 1;
+  row_checksums_.resize(GetRowCount());
   std::string chunk;
-  for (size_t begin = 0; begin < row_count_; begin += chunk_row_count) {
-    const size_t count = std::min(chunk_row_count, row_count_ - begin);
-    chunk.resize(count * record_byte_count);
+  for (size_t begin = 0; begin < GetRowCount(); begin += chunk_row_count) {
+    const size_t count = std::min(chunk_row_count, GetRowCount() - begin);
+    chunk.resize(count * record_byte_count_);
     SIVF_RETURN_IF_ERROR(
-        file.ReadAt(records_offset + (begin * record_byte_count), chunk));
+        file.ReadAt(records_offset + (begin * record_byte_count_), chunk));
     for (size_t i = 0; i < count; ++i) {
       row_checksums_[begin + i] =
           ComputeRecordChecksum(checksum_seed_, begin + i,
-                                {&chunk[i * record_byte_count],
-                                 record_byte_count - sizeof(uint32_t)});
+                                {&chunk[i * record_byte_count_],
+                                 record_byte_count_ - sizeof(uint32_t)});
     }
   }
   return absl::OkStatus();
 }
 
-absl::Status Segment::LoadCodes(const SectionTable& table) {
-  SIVF_ASSIGN_OR_RETURN(
-      const std::string_view codes,
-      table.GetUnverifiedSection(SectionKind::kCodes, sizeof(uint32_t),
-                                 directory_.GetCodeWordCount()));
-  SIVF_ASSIGN_OR_RETURN(
-      const std::string_view refinements,
-      table.GetUnverifiedSection(
-          SectionKind::kRefinements,
-          layout_.refinement_word_count * sizeof(uint32_t), GetRowCount()));
-  char* bytes =
-      resident_.emplace(kSectionAlignment + AddGap(codes) + AddGap(refinements))
-          .GetBytes()
-          .data();
-  bytes += -reinterpret_cast<uintptr_t>(bytes) % kSectionAlignment;
-  codes_ = reinterpret_cast<const uint32_t*>(bytes);
-  SIVF_RETURN_IF_ERROR(table.CopySection(SectionKind::kCodes, bytes));
-  directory_.MeasureRangeShares(layout_, codes_);
-  bytes += AddGap(codes);
-  refinements_ = reinterpret_cast<const uint32_t*>(bytes);
-  return table.CopySection(SectionKind::kRefinements, bytes);
-}
-
 absl::Status Segment::LoadAttributes(const SectionTable& table) {
   if (!table.HasSection(SectionKind::kAttributes)) return absl::OkStatus();
   SIVF_ASSIGN_OR_RETURN(const std::vector<char> bytes,
-                        ReadArray<char>(table, SectionKind::kAttributes));
+                        table.ReadArray<char>(SectionKind::kAttributes));
   SIVF_ASSIGN_OR_RETURN(
       attributes_, AttributeColumns::Parse(ViewAsBytes(bytes), GetRowCount()));
   return absl::OkStatus();
@@ -227,7 +188,7 @@ absl::Status Segment::VerifyAssignments() const {
   const size_t sample_row_count =
       std::min(kMaxSampleRowCount, GetRowCount() / kRowsPerSampledRow + 1);
   std::vector<RowPosition> positions;
-  RowBatch sample = {.dimension = dimension_};
+  RowBatch sample = {.dimension = GetDimension()};
   for (size_t i = 0; i < sample_row_count; ++i) {
     positions.push_back((2 * i + 1) * GetRowCount() / (2 * sample_row_count));
     SIVF_ASSIGN_OR_RETURN(const std::vector<float> vector,
@@ -252,9 +213,9 @@ absl::Status Segment::VerifyAssignments() const {
 }
 
 size_t Segment::GetResidentByteCount() const {
-  return resident_->GetBytes().size() + directory_.GetResidentByteCount() +
-         row_ids_.GetResidentByteCount() + id_index_.GetResidentByteCount() +
-         ViewAsBytes(row_checksums_).size();
+  return (codes_ ? codes_->GetResidentByteCount() : 0) +
+         directory_.GetResidentByteCount() + row_ids_.GetResidentByteCount() +
+         id_index_.GetResidentByteCount() + ViewAsBytes(row_checksums_).size();
 }
 
 absl::StatusOr<RowId> Segment::GetRowId(RowPosition position) const {
@@ -266,7 +227,7 @@ absl::StatusOr<RowId> Segment::GetRowId(RowPosition position) const {
 absl::Status Segment::VisitRowIds(
     absl::FunctionRef<void(RowPosition, RowId)> visit) const {
   VerifiedArray<RowId>::Block buffer;
-  for (RowPosition position = 0; position < row_count_;) {
+  for (RowPosition position = 0; position < GetRowCount();) {
     const std::span<const RowId> ids = row_ids_.ReadBlock(position, buffer);
     if (ids.empty()) return MakeCorruptRowError(position);
     for (const RowId id : ids) visit(position++, id);
@@ -287,7 +248,7 @@ absl::Status Segment::VisitRowsById(
   size_t index = 0;
   SearchIdIndex({&min_id, 1}, &index);
   SIVF_RETURN_IF_ERROR(VerifySearch(min_id, index).status());
-  for (; index < row_count_; ++index) {
+  for (; index < GetRowCount(); ++index) {
     SIVF_ASSIGN_OR_RETURN(const auto row, GetSortedRow(index));
     if (!visit(row.first, row.second)) break;
   }
@@ -325,7 +286,7 @@ void Segment::SearchIdIndex(std::span<const RowId> ids, size_t* indexes) const {
     return row_ids[std::min<size_t>(positions[index], row_ids.size() - 1)];
   };
   std::fill_n(indexes, ids.size(), 0);
-  for (size_t candidate_count = row_count_ + 1; candidate_count > 1;) {
+  for (size_t candidate_count = GetRowCount() + 1; candidate_count > 1;) {
     const size_t step = candidate_count / 2;
     for (size_t i = 0; i < ids.size(); ++i) {
       indexes[i] +=
@@ -340,7 +301,7 @@ void Segment::SearchIdIndex(std::span<const RowId> ids, size_t* indexes) const {
 // read before.
 absl::StatusOr<std::optional<RowPosition>> Segment::VerifySearch(
     RowId id, size_t index) const {
-  if (index < row_count_) {
+  if (index < GetRowCount()) {
     SIVF_ASSIGN_OR_RETURN(const auto next_row, GetSortedRow(index));
     if (next_row.second == id) return next_row.first;
     if (next_row.second < id) return MakeCorruptIndexError();
@@ -364,22 +325,33 @@ absl::StatusOr<std::vector<float>> Segment::GetVector(
 
 std::optional<Segment::Row> Segment::ReadRow(RowPosition position,
                                              std::vector<float>& buffer) const {
-  const size_t byte_count = GetRecordByteCount(dimension_);
-  buffer.resize(byte_count / sizeof(float));
-  std::memcpy(buffer.data(), GetRecord(position), byte_count);
-  const std::string_view bytes = ViewAsBytes(buffer);
-  const UnverifiedRecord record(bytes.data(), dimension_);
-  const uint32_t checksum = ComputeRecordChecksum(
-      checksum_seed_, position, bytes.substr(0, byte_count - sizeof(uint32_t)));
+  // A copy of the record is followed by its widened components.
+  const size_t record_size = (record_byte_count_ / sizeof(float)) + 1;
+  buffer.resize(record_size + GetDimension());
+  char* const record = reinterpret_cast<char*>(buffer.data());
+  GetRecords(position, position + 1).copy(record, record_byte_count_);
+  const std::string_view row_bytes(record,
+                                   record_byte_count_ - sizeof(uint32_t));
+  Row row;
+  std::memcpy(&row.id, record, sizeof(RowId));
+  uint32_t expected = 0;
+  std::memcpy(&expected, record + row_bytes.size(), sizeof(expected));
+  const uint32_t checksum =
+      ComputeRecordChecksum(checksum_seed_, position, row_bytes);
+  if (header_.HasFeature(kFloat16Feature)) {
+    const std::span<float> vector = std::span(buffer).last(GetDimension());
+    WidenFloat16(record + sizeof(RowId), vector);
+    row.vector = vector;
+  } else {
+    row.vector = {&buffer[sizeof(RowId) / sizeof(float)], GetDimension()};
+  }
   const bool is_intact =
-      HasChecksumSeed()
-          ? checksum == record.checksum
+      header_.HasFeature(kSeededChecksumFeature)
+          ? checksum == expected
           : checksum == row_checksums_[position] &&
-                RecordChecksum(record.vector)
-                        .ComputeValue(position, record.id, record.vector) ==
-                    record.checksum;
-  if (!is_intact) return std::nullopt;
-  return Row{record.id, record.vector};
+                ComputeUnseededRecordChecksum(position, row.id, row.vector) ==
+                    expected;
+  return is_intact ? std::optional(row) : std::nullopt;
 }
 
 absl::Status Segment::MakeCorruptRowError(RowPosition position) {

@@ -11,19 +11,16 @@
 #include "base/file_system.h"
 #include "base/status.h"
 #include "base/types.h"
-#include "kernels/resident_buffer.h"
 #include "routing/routing_model.h"
-#include "segment/format/code_layout.h"
 #include "segment/format/list_directory.h"
+#include "segment/format/segment_codes.h"
 #include "segment/format/segment_format.h"
 #include "segment/format/verified_array.h"
 
 namespace sivf {
 
-class SectionTable;
-
 // An immutable file of rows with distinct IDs, grouped by the lists of one
-// routing model. Compact codes are resident; IDs and float32 rows are mapped
+// routing model. Compact codes are resident; IDs and rows are mapped
 // from the file. Each read verifies a copy, since a mapping can change.
 // Thread-safe.
 class Segment {
@@ -33,7 +30,7 @@ class Segment {
     std::span<const float> vector;
   };
 
-  // Verifies every section but the float32 rows, that the file carries the
+  // Verifies every section but the records, that the file carries the
   // fingerprint of `model` and was encoded with its centroids, and that `model`
   // assigns a sample of rows to the lists that store them. Returns DataLoss if
   // a check fails. `checksum_seed` applies if the file was written with one.
@@ -48,8 +45,8 @@ class Segment {
 
   bool HasModel() const { return model_ != nullptr; }
   const RoutingModel& GetModel() const { return *model_; }
-  size_t GetDimension() const { return dimension_; }
-  size_t GetRowCount() const { return row_count_; }
+  size_t GetDimension() const { return header_.dimension; }
+  size_t GetRowCount() const { return header_.row_count; }
 
   // Returns whether the bytes of another file fail the checksums. If not, a row
   // is known to be intact only if the file was so when it was opened.
@@ -92,15 +89,15 @@ class Segment {
   // Returns the stored bits.
   absl::StatusOr<std::vector<float>> GetVector(RowPosition position) const;
 
-  // Starts reading the float32 rows at the positions [begin, end) from the
+  // Starts reading the rows at the positions [begin, end) from the
   // disk.
   void PrefetchRows(RowPosition begin, RowPosition end) const {
-    mapping_->Prefetch({GetRecord(begin), GetRecord(end)});
+    mapping_->Prefetch(GetRecords(begin, end));
   }
 
-  // Reads all float32 rows and keeps them in memory. See MappedFile::Lock.
+  // Reads all rows and keeps them in memory. See MappedFile::Lock.
   absl::Status LockRows() const {
-    return mapping_->Lock({GetRecord(0), GetRecord(row_count_)});
+    return mapping_->Lock(GetRecords(0, GetRowCount()));
   }
 
   // Returns the unverified bytes of the whole file, also after its removal.
@@ -110,18 +107,15 @@ class Segment {
 
   const ListDirectory& GetDirectory() const { return directory_; }
 
-  const CodeLayout& GetCodeLayout() const { return layout_; }
+  // Returns null if the file has an earlier version, or codes of another codec
+  // than that of the model.
+  const SegmentCodes* GetCodes() const { return codes_.get(); }
 
-  // Returns the words to which ListDirectory::Entry::code_offset refers.
-  const uint32_t* GetCodes() const { return codes_; }
-
-  const uint32_t* GetRefinement(RowPosition position) const {
-    return refinements_ + position * layout_.refinement_word_count;
-  }
-
-  // Returns the unverified bytes that ReadRow reads.
-  const char* GetRecord(RowPosition position) const {
-    return records_ + position * GetRecordByteCount(dimension_);
+  // Returns the unverified bytes that ReadRow reads for the positions [begin,
+  // end).
+  std::string_view GetRecords(RowPosition begin, RowPosition end) const {
+    return {records_ + (begin * record_byte_count_),
+            (end - begin) * record_byte_count_};
   }
 
   // Returns nothing if the row is corrupt. The result refers to `buffer`.
@@ -132,12 +126,12 @@ class Segment {
   static absl::Status MakeCorruptRowError(RowPosition position);
 
  private:
-  Segment(size_t dimension, std::shared_ptr<const RoutingModel> model,
+  Segment(const SegmentHeader& header,
+          std::shared_ptr<const RoutingModel> model,
           std::unique_ptr<MappedFile> mapping);
 
   absl::Status LoadRows(const File& file, const SectionTable& table);
   absl::Status ComputeRowChecksums(const File& file, uint64_t records_offset);
-  absl::Status LoadCodes(const SectionTable& table);
   absl::Status LoadLists(const SectionTable& table);
   absl::Status LoadAttributes(const SectionTable& table);
   absl::Status VerifyAssignments() const;
@@ -154,16 +148,12 @@ class Segment {
   absl::StatusOr<std::optional<RowPosition>> VerifySearch(RowId id,
                                                           size_t index) const;
 
-  size_t row_count_ = 0;
-  size_t dimension_;
+  SegmentHeader header_;
+  size_t record_byte_count_;
   uint32_t checksum_seed_ = 0;
-  CodeLayout layout_;
   ListDirectory directory_;
-  std::optional<ResidentBuffer> resident_;
-  // These point into `resident_`.
-  const uint32_t* codes_ = nullptr;
-  const uint32_t* refinements_ = nullptr;
   std::shared_ptr<const RoutingModel> model_;
+  std::unique_ptr<const SegmentCodes> codes_;
   std::unique_ptr<MappedFile> mapping_;
   // These point into `mapping_`.
   const char* records_ = nullptr;

@@ -67,7 +67,7 @@ void RunFuzzInput(std::string_view input) {
     std::vector<ScanQuery> queries = {
         {GetRows().GetVectors().GetRow(0), list_ids, &result}};
     size_t corrupt_index = 0;
-    ScanSegments(segments, AllRows(), precision, queries, corrupt_index)
+    ScanSegments(segments, AllRows(), {precision}, queries, corrupt_index)
         .IgnoreError();
   }
 }

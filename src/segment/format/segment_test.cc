@@ -7,6 +7,7 @@
 #include "base/crc32c.h"
 #include "base/temporary_directory.h"
 #include "base/test_support.h"
+#include "segment/format/legacy_test_support.h"
 #include "segment/test_support.h"
 
 namespace sivf {
@@ -126,8 +127,8 @@ TEST(SegmentWriterTest, WritesEqualBytesOnAnyThreadCountAndInstructionSet) {
   }
 }
 
-// Each node computes the principal axes itself, so each set gets a new model.
-TEST(SegmentWriterTest, WritesEqualProjectedCodesOnEveryInstructionSet) {
+// Each node may derive the codec itself, so each set gets a new model.
+TEST(SegmentWriterTest, WritesEqualCodesOfLowRankRowsOnEveryInstructionSet) {
   RowBatch rows = GenerateBatch(Distribution::kNormal, 5000, 100, 2);
   rows.values = GenerateLowRankRows(Distribution::kNormal, 5000, 100, 2);
   for (const Metric metric : {Metric::kL2, Metric::kCosine}) {
@@ -137,9 +138,37 @@ TEST(SegmentWriterTest, WritesEqualProjectedCodesOnEveryInstructionSet) {
       const ModelPointer model = MakeModel(metric, rows, 64);
       ASSERT_OK_AND_ASSIGN(const SegmentPointer segment,
                            OpenSegment(expected, model));
-      EXPECT_TRUE(segment->GetCodeLayout().IsProjected());
+      EXPECT_NE(segment->GetCodes(), nullptr);
       EXPECT_TRUE(WriteSegmentFile(*model, rows).bytes == expected);
     });
+  }
+}
+
+TEST(SegmentWriterTest, StoresFloat16OnlyIfEveryKeptRowIsExact) {
+  for (const size_t dimension : {1, 7, 33}) {
+    RowBatch rows = GenerateBatch(Distribution::kNormal, 300, dimension, 1);
+    for (float& value : rows.values) value = std::round(value * 64) / 64;
+    rows.values[0] = -0.0F;
+    const ModelPointer model = MakeModel(Metric::kL2, rows, 3);
+    for (const bool is_exact : {true, false}) {
+      if (!is_exact) rows.values.back() = 1 + 0x1p-11F;
+      const std::string bytes = WriteSegmentFile(*model, rows).bytes;
+      EXPECT_EQ(Envelope(bytes).header.HasFeature(kFloat16Feature), is_exact);
+      const SegmentPointer segment = OpenSegment(bytes, model).value();
+      for (const RowId id : rows.ids) {
+        ASSERT_EQ(
+            ViewAsBytes(
+                segment->GetVector(segment->FindRow(id)->value()).value()),
+            ViewAsBytes(rows.GetVectors().GetRow(id)));
+      }
+      TestSearch search;
+      search.k = rows.ids.size();
+      search.precision = Precision::kExact;
+      EXPECT_EQ(
+          search.Run({&segment, 1}, rows.GetVectors().GetRows(5, 1))->at(0),
+          SearchByBruteForce(Metric::kL2, rows.GetVectors().GetRow(5), rows,
+                             search.k));
+    }
   }
 }
 
@@ -190,7 +219,7 @@ TEST_F(SegmentCorruptionTest, RejectsEveryTruncationAndAnExtension) {
 
 TEST_F(SegmentCorruptionTest, ScanNamesTheSegmentOfASwappedOrZeroedRecord) {
   const size_t offset = Envelope(bytes_).entries.front().offset;
-  const size_t size = GetRecordByteCount(rows_.dimension);
+  const size_t size = Envelope(bytes_).header.GetRecordByteCount();
   RowBatch other_rows = rows_;
   for (RowId& id : other_rows.ids) id += 100;
   for (const std::string& record :
@@ -218,11 +247,13 @@ TEST_F(SegmentCorruptionTest, RejectsMalformedFieldsWithValidChecksums) {
                 IsError(kDataLoss, message));
   };
   expect_error([](Envelope& e) { e.header.version = 0; }, "version 0");
-  expect_error([](Envelope& e) { e.header.version = 2; }, "version 2");
-  expect_error([](Envelope& e) { e.header.version = 3; }, "version 3");
-  expect_error([](Envelope& e) { e.header.features = 1; }, "version 1");
-  expect_error([](Envelope& e) { e.header.features = 15; },
-               "unknown feature flags 0xc");
+  expect_error([](Envelope& e) { e.header.version = 1; }, "version 1");
+  expect_error([](Envelope& e) { e.header.version = 4; }, "version 4");
+  expect_error([](Envelope& e) { e.header.features = 0; }, "version 3");
+  expect_error([](Envelope& e) { e.header.features = 3; }, "version 3");
+  expect_error([](Envelope& e) { e.header.features = 6; }, "expected");
+  expect_error([](Envelope& e) { e.header.features = 31; },
+               "unknown feature flags 0x18");
   expect_error([](Envelope& e) { e.header.axis_group_count = 4; },
                "128 principal axes");
   expect_error(
@@ -233,18 +264,18 @@ TEST_F(SegmentCorruptionTest, RejectsMalformedFieldsWithValidChecksums) {
       },
       "no principal");
   expect_error([](Envelope& e) { e.header.dimension = 20; }, "dimension 20");
-  expect_error([](Envelope& e) { e.header.axis_group_count = 1; },
-               "no principal");
+  expect_error([](Envelope& e) { e.header.version = 2; },
+               "encoded with centroids");
   expect_error([](Envelope& e) { e.header.row_count = 0; }, "0 rows");
   expect_error([](Envelope& e) { e.header.row_count = 41; }, "41 rows");
   expect_error([](Envelope& e) { e.header.section_count = UINT16_MAX; },
                "at least");
-  for (size_t i = 0; i < 6; ++i) {
+  for (size_t i = 0; i < Envelope(bytes_).entries.size(); ++i) {
     expect_error([i](Envelope& e) { e.entries[i].kind = {}; }, "missing");
     expect_error([i](Envelope& e) { e.entries[i].offset += 4; }, "aligned");
     expect_error([i](Envelope& e) { e.entries[i].offset = -64; }, "within");
     expect_error([i](Envelope& e) { e.entries[i].byte_count = -8; }, "within");
-    expect_error([i](Envelope& e) { --e.entries[i].byte_count; }, "expected");
+    expect_error([i](Envelope& e) { ++e.entries[i].byte_count; }, "expected");
   }
 }
 
@@ -255,10 +286,12 @@ TEST_F(SegmentCorruptionTest, RejectsChangedIndexesWithValidChecksums) {
     SectionEntry& entry = envelope.entries[1 + trial % 3];
     char* const section = &envelope.body[entry.offset - sizeof(SegmentHeader)];
     const size_t offset = random() % entry.byte_count;
-    // Any encoding is well-formed.
+    // Any radius is well-formed.
     if (entry.kind == SectionKind::kLists &&
-        offset % sizeof(ListEntry) >= offsetof(ListEntry, encoding))
+        offset % sizeof(ListEntry) / sizeof(float) ==
+            offsetof(ListEntry, radius) / sizeof(float)) {
       continue;
+    }
     section[offset] ^= static_cast<char>(128);
     entry.checksum = ComputeCrc32c({section, entry.byte_count});
     EXPECT_THAT(ReadEverything(envelope.Serialize(), model_),
@@ -301,7 +334,7 @@ TEST(SegmentTest, NeverMisreportsIdsThatChangeAfterOpening) {
   }
 }
 
-TEST(SegmentTest, KeepsAtMost48BytesPerRowResidentAt128Dimensions) {
+TEST(SegmentTest, KeepsAtMost64BytesPerRowResidentAt128Dimensions) {
   for (const auto generate_rows : {GenerateTestRows, GenerateLowRankRows}) {
     RowBatch rows = GenerateBatch(Distribution::kNormal, 20000, 128, 1);
     rows.values = generate_rows(Distribution::kNormal, 20000, 128, 1);
@@ -313,11 +346,13 @@ TEST(SegmentTest, KeepsAtMost48BytesPerRowResidentAt128Dimensions) {
       const std::unique_ptr<File> file =
           file_system.OpenFile("segment", FileSystem::OpenMode::kCreate)
               .value();
-      ASSERT_OK(WriteSegment(*model, rows, {}, pool, *file, kAllSegmentFeatures,
-                             kChecksumSeed));
+      ASSERT_OK(WriteSegment(*model, rows, {}, pool, *file, kChecksumSeed));
       const SegmentPointer segment =
           Segment::Open(*file, model, kChecksumSeed).value();
-      EXPECT_LE(segment->GetResidentByteCount(), 48 * rows.ids.size());
+      // A list has a header, and is padded to cache lines.
+      constexpr size_t kMaxBytesPerList = 64;
+      EXPECT_LE(segment->GetResidentByteCount(),
+                64 * rows.ids.size() + kMaxBytesPerList * list_count);
     }
   }
 }
@@ -329,6 +364,27 @@ TEST_F(SegmentCorruptionTest, IgnoresUnknownSections) {
   EXPECT_OK(ReadEverything(envelope.Serialize(), model_));
 }
 
+TEST_F(SegmentCorruptionTest, ScansLegacyFilesAndForeignCodesExactly) {
+  Envelope envelope(bytes_);
+  SectionEntry& entry = *std::ranges::find(
+      envelope.entries, SectionKind::kCodecId, &SectionEntry::kind);
+  char* const codec_id = &envelope.body[entry.offset - sizeof(SegmentHeader)];
+  ++codec_id[0];
+  entry.checksum = ComputeCrc32c({codec_id, entry.byte_count});
+  const std::span<const float> query = rows_.GetVectors().GetRow(9);
+  for (const auto& [bytes, seed] :
+       {std::pair(envelope.Serialize(), 0),
+        std::pair(SerializeLegacySegment(*model_, rows_, 0), 0),
+        std::pair(SerializeLegacySegment(*model_, rows_, 7), 7)}) {
+    ASSERT_OK_AND_ASSIGN(const auto segment, OpenSegment(bytes, model_, seed));
+    EXPECT_EQ(segment->GetCodes(), nullptr);
+    TestSearch search;
+    search.k = 5;
+    EXPECT_EQ(search.Run({&segment, 1}, {query, query.size()})->at(0),
+              SearchByBruteForce(Metric::kL2, query, rows_, search.k));
+  }
+}
+
 TEST_F(SegmentCorruptionTest, DetectsAFingerprintCopiedOntoOtherCentroids) {
   RowBatch swapped = rows_;
   std::swap_ranges(&swapped.values[0], &swapped.values[19],
@@ -337,12 +393,15 @@ TEST_F(SegmentCorruptionTest, DetectsAFingerprintCopiedOntoOtherCentroids) {
   one_bit_changed.values[0] = std::nextafter(rows_.values[0], 100.0F);
   for (const RowBatch& centroids : {swapped, one_bit_changed}) {
     const ModelPointer model = MakeModel(Metric::kL2, centroids, 4);
-    EXPECT_THAT(OpenSegment(bytes_, model),
-                IsError(kDataLoss, "has fingerprint"));
-    Envelope envelope(bytes_);
-    model->GetFingerprint().copy(envelope.header.fingerprint.data(), 64);
-    EXPECT_THAT(OpenSegment(envelope.Serialize(), model),
-                IsError(kDataLoss, "encoded with centroids"));
+    for (const std::string& bytes :
+         {bytes_, SerializeLegacySegment(*model_, rows_, /*seed=*/0)}) {
+      EXPECT_THAT(OpenSegment(bytes, model),
+                  IsError(kDataLoss, "has fingerprint"));
+      Envelope envelope(bytes);
+      model->GetFingerprint().copy(envelope.header.fingerprint.data(), 64);
+      EXPECT_THAT(OpenSegment(envelope.Serialize(), model),
+                  IsError(kDataLoss, "encoded with centroids"));
+    }
   }
 }
 

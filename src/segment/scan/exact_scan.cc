@@ -1,67 +1,137 @@
 #include "segment/scan/exact_scan.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
-#include <vector>
 
+#include "attributes/row_mask.h"
 #include "kernels/exact_search.h"
 
 namespace sivf {
 namespace {
+
+// These limits bound the scratch memory.
+constexpr size_t kMaxProbeCount = size_t{1} << 18;
+constexpr size_t kMaxQueryCount = 1024;
 
 // Encoding a row or a query for the int8 screen costs about ten distances.
 constexpr size_t kMinScreenedQueryCount = 16;
 constexpr size_t kMinScreenedRowCount = 128;
 // The rows that are screened together stay in the L2 cache.
 constexpr size_t kMaxChunkByteCount = size_t{512} << 10;
-constexpr size_t kPrefetchRowCount = 16;
 
-// Calls `body(location, row)` for each row, until one fails its checksum.
-template <typename Body>
-void ForEachRow(std::span<const ListRun> runs, Reranker& reranker,
-                const Body& body) {
-  for (const ListRun& run : runs) {
-    RowLocation location = run.GetBegin();
-    for (size_t i = 0; i < run.GetRowCount(); ++i, ++location.position) {
-      const std::optional<Segment::Row> row = reranker.ReadRow(location);
-      if (!row.has_value()) return;
-      body(location, *row);
+}  // namespace
+
+void ExactScan::ScanQueries(const ScanOptions& options,
+                            std::span<ScanQuery> queries) {
+  while (!queries.empty()) {
+    queries = queries.subspan(ScanBatch(options, queries));
+  }
+}
+
+size_t ExactScan::ScanBatch(const ScanOptions& options,
+                            std::span<ScanQuery> queries) {
+  probes_.clear();
+  size_t count = 0;
+  for (; count < std::min(queries.size(), kMaxQueryCount) &&
+         probes_.size() < kMaxProbeCount;
+       ++count) {
+    for (const ListId list_id : queries[count].list_ids) {
+      probes_.push_back({list_id, &queries[count]});
     }
+  }
+  if (count > 1) std::ranges::sort(probes_, {}, &Probe::list_id);
+  for (size_t i = 0; i < probes_.size() && !reader_.GetCorruptRow();) {
+    const ListId list_id = probes_[i].list_id;
+    runs_.clear();
+    segments_.FindRuns(list_id, runs_);
+    list_queries_.clear();
+    for (; i < probes_.size() && probes_[i].list_id == list_id; ++i) {
+      list_queries_.push_back(probes_[i].query);
+    }
+    ScanList(options.first_list_index + list_id);
+  }
+  return count;
+}
+
+void ExactScan::ScanList(uint32_t list_index) {
+  size_t row_count = 0;
+  for (const ListRun& run : runs_) row_count += CountRunRows(run);
+  for (ScanQuery* query : list_queries_) {
+    query->scanned_row_count += row_count;
+    query->read_row_count += row_count;
+  }
+  if (list_queries_.size() < kMinScreenedQueryCount ||
+      row_count < kMinScreenedRowCount) {
+    MeasureRows(list_index);
+  } else {
+    ScreenRows(list_index, row_count);
   }
 }
 
 template <typename Body>
-void ForEachRow(std::span<const RowLocation> locations, Reranker& reranker,
-                const Body& body) {
-  for (size_t i = 0; i < locations.size(); ++i) {
-    if (i % kPrefetchRowCount == 0) {
-      reranker.PrefetchRows(locations.subspan(
-          i, std::min(kPrefetchRowCount, locations.size() - i)));
+void ExactScan::ForEachRow(const Body& body) {
+  const RowFilter& filter = segments_.GetFilter();
+  for (const ListRun& run : runs_) {
+    for (RowPosition begin = run.GetBegin(); begin < run.GetEnd();
+         begin += kMaskWordRowCount) {
+      const size_t count =
+          std::min<size_t>(kMaskWordRowCount, run.GetEnd() - begin);
+      for (uint64_t bits = run.row_mask == nullptr
+                               ? ~uint64_t{0} >> (kMaskWordRowCount - count)
+                               : GetRowBits(run.row_mask, begin, count);
+           bits != 0; bits &= bits - 1) {
+        const RowLocation location = {run.segment_index,
+                                      begin + std::countr_zero(bits)};
+        if (!filter.MayBeLive(run.segment_index, location.position)) continue;
+        const std::optional<Segment::Row> row = reader_.ReadRow(location);
+        if (!row.has_value()) return;
+        body(location, *row);
+      }
     }
-    const std::optional<Segment::Row> row = reranker.ReadRow(locations[i]);
-    if (!row.has_value()) return;
-    body(locations[i], *row);
   }
 }
 
-// `Rows` is an argument of ForEachRow.
-template <typename Rows>
-void ScreenRows(Rows rows, size_t row_count, MatrixView queries,
-                std::span<TopK> results, Reranker& reranker) {
-  const size_t dimension = queries.dimension;
+void ExactScan::MeasureRows(uint32_t list_index) {
+  const Metric metric = GetMetric();
+  const RowFilter& filter = segments_.GetFilter();
+  ForEachRow([&](RowLocation location, const Segment::Row& row) {
+    for (const ScanQuery* query : list_queries_) {
+      const double distance =
+          ComputeDistance(metric, query->vector, row.vector);
+      if (distance <= query->result->GetThreshold() &&
+          filter.IsLive(location.segment_index, location.position, row.id)) {
+        query->result->Offer({distance, distance, row.id, list_index});
+      }
+    }
+  });
+}
+
+void ExactScan::ScreenRows(uint32_t list_index, size_t row_count) {
+  const size_t dimension = list_queries_.front()->vector.size();
+  // ExactSearch takes contiguous queries and results.
+  std::vector<float> query_values;
+  std::vector<TopK> results;
+  for (const ScanQuery* query : list_queries_) {
+    query_values.insert(query_values.end(), query->vector.begin(),
+                        query->vector.end());
+    results.emplace_back(query->result->GetK(), query->result->GetThreshold());
+  }
   const size_t chunk_row_count = std::max(
       kMinScreenedRowCount, kMaxChunkByteCount / (dimension * sizeof(float)));
-  ExactSearch search(reranker.GetMetric(), dimension);
+  ExactSearch search(GetMetric(), dimension);
   RowBatch chunk = {.dimension = dimension};
   chunk.values.reserve(std::min(chunk_row_count, row_count) * dimension);
   std::vector<RowLocation> locations;
   const auto screen_chunk = [&] {
-    ScreenRowCodes codes(reranker.GetMetric(), dimension, chunk.ids.size());
+    ScreenRowCodes codes(GetMetric(), dimension, chunk.ids.size());
     codes.EncodeNewBlocks(chunk.GetVectors());
-    search.StartSearch(queries, results);
+    search.StartSearch({query_values, dimension}, results);
     search.ScanRows(chunk.GetVectors(), codes, [&](size_t index) {
-      return reranker.IsLive(locations[index], chunk.ids[index])
-                 ? std::optional(chunk.ids[index])
+      const auto [segment_index, position] = locations[index];
+      const RowId id = chunk.ids[index];
+      return segments_.GetFilter().IsLive(segment_index, position, id)
+                 ? std::optional(id)
                  : std::nullopt;
     });
     search.FinishSearch();
@@ -69,61 +139,18 @@ void ScreenRows(Rows rows, size_t row_count, MatrixView queries,
     chunk.values.clear();
     locations.clear();
   };
-  ForEachRow(rows, reranker,
-             [&](RowLocation location, const Segment::Row& row) {
-               chunk.AppendRow(row.id, row.vector);
-               locations.push_back(location);
-               if (locations.size() == chunk_row_count) screen_chunk();
-             });
+  ForEachRow([&](RowLocation location, const Segment::Row& row) {
+    chunk.AppendRow(row.id, row.vector);
+    locations.push_back(location);
+    if (locations.size() == chunk_row_count) screen_chunk();
+  });
   if (!locations.empty()) screen_chunk();
-}
-
-template <typename Rows>
-void ScanRows(Rows rows, size_t row_count,
-              std::span<const ScanQuery* const> queries, Reranker& reranker) {
-  if (queries.size() < kMinScreenedQueryCount ||
-      row_count < kMinScreenedRowCount) {
-    ForEachRow(rows, reranker,
-               [&](RowLocation location, const Segment::Row& row) {
-                 for (const ScanQuery* query : queries) {
-                   const double distance = ComputeDistance(
-                       reranker.GetMetric(), query->vector, row.vector);
-                   if (distance <= query->result->GetThreshold() &&
-                       reranker.IsLive(location, row.id)) {
-                     query->result->Offer({distance, distance, row.id});
-                   }
-                 }
-               });
-    return;
+  for (size_t i = 0; i < results.size(); ++i) {
+    for (Candidate& candidate : results[i].GetCandidates()) {
+      candidate.list_index = list_index;
+      list_queries_[i]->result->Offer(candidate);
+    }
   }
-  // ExactSearch takes contiguous queries and results.
-  std::vector<float> values;
-  std::vector<TopK> results;
-  for (const ScanQuery* query : queries) {
-    values.insert(values.end(), query->vector.begin(), query->vector.end());
-    results.push_back(std::move(*query->result));
-  }
-  ScreenRows(rows, row_count, {values, queries.front()->vector.size()}, results,
-             reranker);
-  for (size_t i = 0; i < queries.size(); ++i) {
-    *queries[i]->result = std::move(results[i]);
-  }
-}
-
-}  // namespace
-
-void ScanExactly(std::span<const ListRun> runs,
-                 std::span<const ScanQuery* const> queries,
-                 Reranker& reranker) {
-  size_t row_count = 0;
-  for (const ListRun& run : runs) row_count += run.GetRowCount();
-  ScanRows(runs, row_count, queries, reranker);
-}
-
-void ScanExactly(std::span<const RowLocation> locations,
-                 std::span<const ScanQuery* const> queries,
-                 Reranker& reranker) {
-  ScanRows(locations, locations.size(), queries, reranker);
 }
 
 }  // namespace sivf

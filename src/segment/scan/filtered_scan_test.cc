@@ -62,7 +62,7 @@ class FilteredScanTest : public testing::TestWithParam<int64_t>, RowFilter {
       EXPECT_OK(ScanMatchingRows(
           std::span(segments).subspan(i, segments_per_call),
           std::span(matcher_pointers).subspan(i, segments_per_call), *this,
-          precision, queries, corrupt_index));
+          {precision}, queries, corrupt_index));
     }
     std::vector<std::vector<Candidate>> candidates;
     for (const ScanQuery& query : queries) {
@@ -70,6 +70,10 @@ class FilteredScanTest : public testing::TestWithParam<int64_t>, RowFilter {
         EXPECT_EQ(query.scanned_row_count, GetParam());
       }
       candidates.push_back(std::move(*query.result).TakeSorted());
+      for (Candidate& candidate : candidates.back()) {
+        EXPECT_TRUE(IsInList(segments_, candidate));
+        candidate.list_index = Candidate::kUnknownList;
+      }
     }
     return candidates;
   }
@@ -113,24 +117,57 @@ TEST_P(FilteredScanTest, FindsNearestLiveMatchesHoweverSegmentsAreDivided) {
   EXPECT_LE(missed_count, queries_.ids.size() * kResultCount / 25);
 }
 
-// The batch is large enough to screen its direct rows with int8 codes.
 TEST_P(FilteredScanTest, BatchYieldsTheCandidatesOfSingleQueries) {
   const MatrixView vectors = queries_.GetVectors();
-  for (const size_t probe_count : {size_t{5}, kListCount}) {
-    const auto actual =
-        SearchBatch(vectors, probe_count, Precision::kQuantized, 3);
-    for (size_t i = 0; i < actual.size(); ++i) {
-      EXPECT_EQ(actual[i], SearchBatch(vectors.GetRows(i, 1), probe_count,
-                                       Precision::kQuantized, 3)[0]);
+  for (const auto precision : {Precision::kQuantized, Precision::kExact}) {
+    for (const size_t probe_count : {size_t{5}, kListCount}) {
+      const auto actual = SearchBatch(vectors, probe_count, precision, 3);
+      for (size_t i = 0; i < actual.size(); ++i) {
+        EXPECT_EQ(actual[i], SearchBatch(vectors.GetRows(i, 1), probe_count,
+                                         precision, 3)[0]);
+      }
     }
   }
 }
 
-// At 384 matches, a list is scanned in some segments and read directly in
-// others.
 INSTANTIATE_TEST_SUITE_P(MatchCounts, FilteredScanTest,
-                         testing::Values(0, 7, 46, 375, 384, 12'000,
-                                         kRowCount));
+                         testing::Values(0, 7, 46, 375, 12'000, kRowCount));
+
+TEST(FilteredDuplicatesTest, FindsMatchingDuplicatesOfAnUnmatchedOriginal) {
+  const RowBatch distinct = GenerateBatch(Distribution::kNormal, 100, 8, 1);
+  RowBatch rows = {.dimension = distinct.dimension};
+  for (int64_t id = 0; id < 500; ++id) {
+    rows.AppendRow(id, distinct.GetVectors().GetRow(id % 100),
+                   MakeRecord({{"rank", id}}));
+  }
+  const SegmentPointer segment =
+      OpenSegment(
+          WriteSegmentFile(*MakeModel(Metric::kL2, rows, 3), rows).bytes,
+          MakeModel(Metric::kL2, rows, 3))
+          .value();
+  const proto::Filter filter = *CompileFilter(
+      MakeSchema({{"rank", "integer"}}),
+      MakeComparison("rank", FilterOperator::kGte, int64_t{300}));
+  const RowMatcher matcher(filter, segment->GetAttributes(), rows.ids.size());
+  TestSearch all_rows;
+  all_rows.call_segments = {segment.get()};
+  const std::vector<ListId> list_ids = {0, 1, 2};
+  for (const auto precision : {Precision::kQuantized, Precision::kExact}) {
+    TopK result(rows.ids.size());
+    ScanQuery query = {distinct.GetVectors().GetRow(7), list_ids, &result};
+    size_t corrupt_index = 0;
+    ASSERT_OK(ScanMatchingRows(all_rows.call_segments, std::array{&matcher},
+                               all_rows, {precision}, {&query, 1},
+                               corrupt_index));
+    std::vector<RowId> ids;
+    for (const Candidate& candidate : std::move(result).TakeSorted()) {
+      ids.push_back(candidate.id);
+    }
+    EXPECT_THAT(ids, testing::UnorderedElementsAreArray(
+                         std::span(rows.ids).subspan(300).data(), 200));
+    EXPECT_EQ(query.scanned_row_count, 200);
+  }
+}
 
 TEST(SegmentAttributesTest, RefusesCorruptAttributeSection) {
   RowBatch rows = GenerateBatch(Distribution::kNormal, 10, 4, 1);

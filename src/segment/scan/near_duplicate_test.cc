@@ -56,8 +56,6 @@ TEST_P(NearDuplicateTest, QuantizationLosesUnderOnePercentOfRecall) {
                          TrainRoutingModel(metric, rows.GetVectors(),
                                            kListCount, /*seed=*/1, pool));
     const auto segments = BuildSegments(model, rows, 1);
-    ASSERT_EQ(segments.front()->GetCodeLayout().IsProjected(),
-              metric != Metric::kDot);
     for (const size_t k : {10, 200}) {
       SCOPED_TRACE(absl::StrFormat("metric=%s k=%d", GetMetricName(metric), k));
       EXPECT_GT(MeasureRecall(segments, unseen_items, k), 0.99);
@@ -66,8 +64,6 @@ TEST_P(NearDuplicateTest, QuantizationLosesUnderOnePercentOfRecall) {
   }
 }
 
-// With 16 copies, an item fills a block, and the last neighbor of a list's
-// calibration is another item.
 INSTANTIATE_TEST_SUITE_P(
     Duplications, NearDuplicateTest,
     testing::Values(Duplication{"VeryCloseCopies", 40, 0.001F},

@@ -1,29 +1,42 @@
 #include "segment/scan/scanned_segments.h"
 
+#include "attributes/row_mask.h"
 #include "kernels/prefetch.h"
 
 namespace sivf {
 
-void ScannedSegments::Reset(std::span<const Segment* const> segments) {
+void ScannedSegments::Reset(std::span<const Segment* const> segments,
+                            const RowFilter& filter) {
   segments_ = segments;
-  list_spans_.clear();
-  for (const Segment* segment : segments) {
-    const ListDirectory& directory = segment->GetDirectory();
-    list_spans_.push_back(
-        {directory.GetFirstListId(),
-         directory.GetLastListId() - directory.GetFirstListId() + 1});
-  }
+  filter_ = &filter;
+  selection_.clear();
+}
+
+void ScannedSegments::SelectSegment(uint32_t index) {
+  const ListDirectory& directory = segments_[index]->GetDirectory();
+  selection_.push_back(
+      {.list_begin = directory.GetFirstListId(),
+       .list_count = directory.GetLastListId() - directory.GetFirstListId() + 1,
+       .index = index,
+       .directory = &directory,
+       .row_mask = filter_->GetRowMask(index)});
 }
 
 void ScannedSegments::FindRuns(ListId list_id,
                                std::vector<ListRun>& runs) const {
-  for (uint32_t i = 0; i < list_spans_.size(); ++i) {
-    if (list_id - list_spans_[i].begin >= list_spans_[i].count) continue;
-    const auto* const entry = segments_[i]->GetDirectory().FindEntry(list_id);
+  for (const SelectedSegment& segment : selection_) {
+    if (list_id - segment.list_begin >= segment.list_count) continue;
+    const auto* const entry = segment.directory->FindEntry(list_id);
     if (entry == nullptr) continue;
     PrefetchBytes(entry, 2 * sizeof(*entry));
-    runs.push_back({entry, i, list_id});
+    runs.push_back({entry, segment.row_mask, segment.index});
   }
+}
+
+size_t CountRunRows(const ListRun& run) {
+  return run.row_mask == nullptr
+             ? run.GetEnd() - run.GetBegin()
+             : CountMarkedRows(run.row_mask, run.GetBegin(), run.GetEnd());
 }
 
 }  // namespace sivf

@@ -5,46 +5,61 @@
 #include <vector>
 
 #include "segment/format/segment.h"
+#include "segment/scan/segment_scan.h"
 
 namespace sivf {
 
 // A row of the scanned segments.
 struct RowLocation {
-  size_t segment_index = 0;
+  friend bool operator==(const RowLocation&, const RowLocation&) = default;
+
+  uint32_t segment_index = 0;
   RowPosition position = 0;
 };
 
 // The rows of one list in one segment, of which there are some.
 struct ListRun {
-  RowLocation GetBegin() const { return {segment_index, entry->begin}; }
-  uint32_t GetRowCount() const { return entry[1].begin - entry->begin; }
+  RowPosition GetBegin() const { return entry->begin; }
+  RowPosition GetEnd() const { return entry[1].begin; }
 
   const ListDirectory::Entry* entry = nullptr;
+  const uint64_t* row_mask = nullptr;  // See RowFilter::GetRowMask.
   uint32_t segment_index = 0;
-  ListId list_id = 0;
 };
 
-// The segments of a scan. Memory is reused.
+// The segments of a scan, of which a pass selects some. Memory is reused.
 class ScannedSegments {
  public:
-  // `segments` must outlive the following calls.
-  void Reset(std::span<const Segment* const> segments);
+  struct SelectedSegment {
+    // The lists that the segment can contain.
+    ListId list_begin = 0;
+    uint32_t list_count = 0;
+    uint32_t index = 0;
+    const ListDirectory* directory = nullptr;
+    const uint64_t* row_mask = nullptr;
+  };
 
-  const RoutingModel& GetModel() const { return segments_.front()->GetModel(); }
+  // Selects no segment. The arguments must outlive the following calls.
+  void Reset(std::span<const Segment* const> segments, const RowFilter& filter);
+
+  void ClearSelection() { selection_.clear(); }
+  void SelectSegment(uint32_t index);
+  std::span<const SelectedSegment> GetSelection() const { return selection_; }
+
   const Segment& GetSegment(size_t index) const { return *segments_[index]; }
+  const RowFilter& GetFilter() const { return *filter_; }
 
-  // Appends the runs of the list, and starts loading their entries.
+  // Appends the list's runs in the selected segments, and starts loading their
+  // entries.
   void FindRuns(ListId list_id, std::vector<ListRun>& runs) const;
 
  private:
-  // The lists that a segment can contain.
-  struct ListSpan {
-    ListId begin = 0;
-    uint32_t count = 0;
-  };
-
   std::span<const Segment* const> segments_;
-  std::vector<ListSpan> list_spans_;  // By segment.
+  const RowFilter* filter_ = nullptr;
+  std::vector<SelectedSegment> selection_;
 };
+
+// Returns the rows of `run` that its mask marks, or all if it has none.
+size_t CountRunRows(const ListRun& run);
 
 }  // namespace sivf

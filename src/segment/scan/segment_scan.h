@@ -2,39 +2,53 @@
 
 #include <cstdint>
 #include <span>
-#include <vector>
 
-#include "absl/functional/function_ref.h"
 #include "base/status.h"
+#include "codec/scan_margins.h"
 #include "kernels/top_k.h"
 #include "segment/format/segment.h"
 
 namespace sivf {
+
+// A quantized scan prepares this many queries of a call together, and reads the
+// codec's basis once for them.
+inline constexpr size_t kPreparedQueryCount = 4;
 
 enum class Precision : uint8_t {
   kQuantized,  // Estimated lower bounds may discard rows; see Candidate::key.
   kExact,      // The true top k of the probed lists.
 };
 
-// Decides which rows of the scanned segments exist. Thread-safe.
+// Decides which rows of the scanned segments exist. `segment_index` refers to
+// the `segments` argument of ScanSegments. Thread-safe.
 class RowFilter {
  public:
   virtual ~RowFilter() = default;
 
-  // `segment_index` refers to the `segments` argument of ScanSegments. Called
-  // only for rows that pass the current threshold.
+  // Returns false if the position alone shows that the row is not live. Such a
+  // row need not be read.
+  virtual bool MayBeLive(size_t /*segment_index*/,
+                         RowPosition /*position*/) const {
+    return true;
+  }
+
+  // Called only for rows that MayBeLive and pass the current threshold.
   virtual bool IsLive(size_t segment_index, RowPosition position,
                       RowId id) const = 0;
 
-  // Announces a call of IsLive with the same arguments.
-  virtual void PrefetchRow(size_t /*segment_index*/, RowPosition /*position*/,
-                           RowId /*id*/) const {}
+  // Announces a call of IsLive for the row `id`.
+  virtual void PrefetchId(RowId /*id*/) const {}
 
-  // Returns a mask as in attributes/row_mask.h, outside which no row of the
-  // probed lists is live. Null for all segments or for none.
+  // Returns null, or a mask as in attributes/row_mask.h. Outside it, no row of
+  // the probed lists is live or the original of a live duplicate.
   virtual const uint64_t* GetRowMask(size_t /*segment_index*/) const {
     return nullptr;
   }
+};
+
+struct ScanOptions {
+  Precision precision = Precision::kQuantized;
+  uint32_t first_list_index = 0;  // The Candidate::list_index of list 0.
 };
 
 struct ScanQuery {
@@ -43,17 +57,22 @@ struct ScanQuery {
   std::span<const ListId> list_ids;
   // Receives the live rows. Candidates already in it tighten the threshold.
   TopK* result = nullptr;
+  ScanMargins margins;  // Of Precision::kQuantized.
   // Incremented by the number of rows in the probed lists.
   uint64_t scanned_row_count = 0;
+  // Incremented by the number of records that are read for the query.
+  uint64_t read_row_count = 0;
 };
 
 // Scans the probed lists of `segments`, which all have one fingerprint, on the
-// calling thread. The kept candidates do not depend on the instruction set, nor
-// on how queries or segments are ordered or divided among calls, and number k
-// whenever the probed lists hold k live rows. Returns DataLoss, with
-// `corrupt_segment_index` set, if a row fails its checksum.
+// calling thread. Segments without codes are scanned exactly. The kept
+// candidates do not depend on the instruction set, nor on how queries, lists or
+// segments are ordered or divided among calls, and number k whenever the probed
+// lists hold k live rows. A row that equals the query has its distance as its
+// key. Returns DataLoss, with `corrupt_segment_index` set, if a row fails its
+// checksum.
 absl::Status ScanSegments(std::span<const Segment* const> segments,
-                          const RowFilter& filter, Precision precision,
+                          const RowFilter& filter, const ScanOptions& options,
                           std::span<ScanQuery> queries,
                           size_t& corrupt_segment_index);
 

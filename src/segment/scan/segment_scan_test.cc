@@ -2,7 +2,7 @@
 
 #include "base/test_support.h"
 #include "datasets/catalog.h"
-#include "kernels/code_basis.h"
+#include "segment/format/legacy_test_support.h"
 #include "segment/test_support.h"
 
 namespace sivf {
@@ -18,7 +18,7 @@ Results SearchAllByBruteForce(Metric metric, const RowBatch& queries,
   return results;
 }
 
-// Takes a distribution, and whether most rows are in divided lists.
+// Takes a distribution, and whether the lists are long.
 class ScanDistributionTest
     : public testing::TestWithParam<std::tuple<int, bool>> {
  protected:
@@ -39,7 +39,7 @@ class ScanDistributionTest
         check();
       }
     }
-    // Rows of low rank get projected codes. Repeated centroids get no rows.
+    // Rows of low rank need few axes. Repeated centroids get no rows.
     constexpr size_t kDimension = 120;
     rows_.dimension = queries_.dimension = kDimension;
     rows_.values = GenerateLowRankRows(distribution, 3000, kDimension, 1);
@@ -53,9 +53,6 @@ class ScanDistributionTest
           absl::StrFormat("low rank, metric=%s", GetMetricName(metric)));
       metric_ = metric;
       segments_ = BuildSegments(MakeModel(metric, centroids, 64), rows_, 3);
-      if (distribution == Distribution::kNormal) {
-        ASSERT_TRUE(segments_.front()->GetCodeLayout().IsProjected());
-      }
       check();
     }
   }
@@ -167,8 +164,8 @@ TEST(SegmentScanTest, MergeChangesOnlyKeysAndNoExactCandidate) {
   }
 }
 
-// Of the 3 segments, only the first has divided lists.
-TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInDividedAndUndividedRuns) {
+// Of the 3 segments, only the first has long lists.
+TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInLongAndShortLists) {
   const CatalogDataset catalog(/*dimension=*/96, /*seed=*/3);
   const RowBatch rows = catalog.GenerateRows(0, 20600);
   const RowBatch queries =
@@ -180,8 +177,6 @@ TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInDividedAndUndividedRuns) {
       segments.push_back(
           BuildSegments(model, catalog.GenerateRows(first_id, 300), 1).front());
     }
-    ASSERT_TRUE(
-        segments.front()->GetDirectory().FindEntry(0)->encoding.IsDivided());
     TestSearch search;
     for (const size_t k : {1, 10, 1000}) {
       search.k = k;
@@ -194,8 +189,8 @@ TEST(SegmentScanTest, FindsClusteredNeighborsAtAnyKInDividedAndUndividedRuns) {
   }
 }
 
-// One call meets both layouts, both kinds of origin, and short and long lists.
-TEST(SegmentScanTest, FindsNeighborsInSegmentsWithDifferentEncodings) {
+// The rows of two segments are unlike those from which the codec was derived.
+TEST(SegmentScanTest, FindsNeighborsInSegmentsWithDifferentDistributions) {
   constexpr size_t kDimension = 128;
   const CatalogDataset catalog(kDimension, /*seed=*/3);
   const RowBatch clustered = catalog.GenerateRows(0, 12000);
@@ -219,10 +214,6 @@ TEST(SegmentScanTest, FindsNeighborsInSegmentsWithDifferentEncodings) {
       }
       segments.push_back(BuildSegments(model, part, 1).front());
     }
-    ASSERT_TRUE(segments[0]->GetCodeLayout().IsProjected());
-    ASSERT_FALSE(segments[1]->GetCodeLayout().IsProjected());
-    ASSERT_TRUE(
-        segments[2]->GetDirectory().FindEntry(0)->encoding.has_own_origin);
     TestSearch search;
     search.k = 10;
     const Results results = search.Run(segments, queries.GetVectors()).value();
@@ -235,14 +226,15 @@ TEST(SegmentScanTest, FindsNeighborsInSegmentsWithDifferentEncodings) {
 }
 
 // Such a query differs from its neighbors mostly along the principal axes.
-TEST(SegmentScanTest, FindsNeighborsOfScaledQueriesWithProjectedCodes) {
+TEST(SegmentScanTest, FindsNeighborsOfScaledQueries) {
   const CatalogDataset catalog(/*dimension=*/128, /*seed=*/3);
   const RowBatch rows = catalog.GenerateRows(0, 12000);
   const auto segments =
       BuildSegments(MakeModel(Metric::kL2, rows, 64), rows, 1);
-  ASSERT_TRUE(segments.front()->GetCodeLayout().IsProjected());
-  const auto origin =
-      segments.front()->GetModel().GetCodeBasis().GetOrigin().vector;
+  std::vector<float> origin(rows.dimension);
+  for (size_t i = 0; i < rows.values.size(); ++i) {
+    origin[i % origin.size()] += rows.values[i] / rows.ids.size();
+  }
   for (const float factor : {2, 4, 10}) {
     RowBatch queries = catalog.GenerateRows(CatalogDataset::kFirstQueryId, 40);
     for (size_t i = 0; i < queries.values.size(); ++i) {
@@ -258,7 +250,7 @@ TEST(SegmentScanTest, FindsNeighborsOfScaledQueriesWithProjectedCodes) {
   }
 }
 
-TEST(SegmentScanTest, FindsEachStoredVectorInAListOfSeveralPieces) {
+TEST(SegmentScanTest, FindsEachStoredVectorInAVeryLongList) {
   const RowBatch rows = GenerateBatch(Distribution::kNormal, 70000, 8, 1);
   const auto segments = BuildSegments(MakeModel(Metric::kL2, rows, 1), rows, 1);
   TestSearch search;
@@ -274,10 +266,10 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Range(0, static_cast<int>(Distribution::kCount)),
                      testing::Bool()));
 
-// Exceeds the limits on the queries of an exact batch, on runs and on pieces.
+// Exceeds the limits on the queries of an exact batch and on runs.
 TEST(SegmentScanTest, KeepsEqualCandidatesPastTheScratchLimits) {
   for (const auto& [list_count, segment_count, query_count] :
-       {std::tuple(2, 1, 100), std::tuple(300, 30, 1100)}) {
+       {std::tuple(2, 1, 100), std::tuple(300, 40, 1100)}) {
     const RowBatch rows = GenerateBatch(Distribution::kNormal, 50000, 24, 1);
     const RowBatch queries =
         GenerateBatch(Distribution::kNormal, query_count, 24, 2);
@@ -336,6 +328,60 @@ TEST(SegmentScanTest, ReturnsTheLowestIdsOfIdenticalVectors) {
             .value();
     for (size_t i = 0; i < 50; ++i) EXPECT_EQ(results[0].at(i).id, 5000 + i);
   }
+}
+
+TEST(SegmentScanTest, ReadsOneOfManyIdenticalRowsAndSkipsTheDeadOnes) {
+  RowBatch rows = GenerateBatch(Distribution::kNormal, 500, 16, 1);
+  const auto vector = GenerateTestRows(Distribution::kNormal, 1, 16, 2);
+  for (RowId id = 1000; id < 31000; ++id) rows.AppendRow(id, vector);
+  const auto segments = BuildSegments(MakeModel(Metric::kL2, rows, 4), rows, 2);
+  for (const float offset : {0.0F, 0.01F}) {
+    std::vector<float> query = vector;
+    query[0] += offset;
+    TestSearch search;
+    search.is_live = [](RowId id) { return id < 1000 || id >= 20000; };
+    const Results results = search.Run(segments, {query, 16}).value();
+    for (size_t i = 0; i < search.k; ++i) {
+      EXPECT_EQ(results[0].at(i).id, 20000 + i);
+    }
+    EXPECT_LE(search.read_row_count, 502);
+  }
+}
+
+TEST(SegmentScanTest, OffersAnEqualRowOnlyInTheCallThatProbesItsList) {
+  const RowBatch rows = GenerateBatch(Distribution::kNormal, 200, 8, 1);
+  const ModelPointer model = MakeModel(Metric::kL2, rows, 4);
+  const SegmentPointer segment = BuildSegments(model, rows, 1).front();
+  TestSearch filter;
+  filter.call_segments = {segment.get()};
+  for (ListId list_id = 0; list_id < 4; ++list_id) {
+    TopK result(1);
+    // Row 2 is the centroid of list 2.
+    ScanQuery query = {rows.GetVectors().GetRow(2), {&list_id, 1}, &result};
+    size_t corrupt_index = 0;
+    ASSERT_OK(ScanSegments(filter.call_segments, filter, {}, {&query, 1},
+                           corrupt_index));
+    EXPECT_EQ(result.GetCandidates()[0].id == 2, list_id == 2);
+    EXPECT_EQ(result.GetCandidates()[0].list_index, list_id);
+  }
+}
+
+TEST(SegmentScanTest, ScansLegacyAndCurrentSegmentsInOneCall) {
+  const RowBatch rows = GenerateBatch(Distribution::kNormal, 400, 24, 1);
+  RowBatch legacy_rows = GenerateBatch(Distribution::kNormal, 400, 24, 2);
+  for (RowId& id : legacy_rows.ids) id += 400;
+  const ModelPointer model = MakeModel(Metric::kCosine, rows, 4);
+  std::vector<SegmentPointer> segments = BuildSegments(model, rows, 2);
+  segments.insert(
+      segments.begin() + 1,
+      OpenSegment(SerializeLegacySegment(*model, legacy_rows, 0), model)
+          .value());
+  EXPECT_GE(MeasureRecall(segments, legacy_rows, 10), 0.99);
+  TestSearch search;
+  const Results expected = search.Run(segments, rows.GetVectors()).value();
+  EXPECT_EQ(search.scanned_row_count, 800);
+  search.segments_per_call = 1;
+  EXPECT_EQ(search.Run(segments, rows.GetVectors()).value(), expected);
 }
 
 TEST(SegmentScanTest, OrdersCloseRowsAtALargeOffset) {

@@ -1,7 +1,6 @@
 // Files that have the contents of other files, and errors that the scrub meets.
 
-#include "base/thread_pool.h"
-#include "segment/build/segment_writer.h"
+#include "segment/format/legacy_test_support.h"
 #include "worker/peer_methods.h"
 #include "worker/test_support.h"
 
@@ -55,16 +54,10 @@ class FileIdentityTest : public WorkerTest {
                             model_info.fingerprint())
             .value();
     cluster_.CrashNode(kBuilder, SimulatedCluster::CrashMode::kProcessKill);
-    const auto output =
-        cluster_.GetFileSystem(kBuilder)
-            .OpenFile(GetPath(file), FileSystem::OpenMode::kCreate)
-            .value();
-    ThreadPool executor("segment", 1);
-    const SegmentSummary summary =
-        sivf::WriteSegment(*model, rows, {}, executor, *output,
-                           kNoSegmentFeatures)
-            .value();
-    file = GetFileKey(file).MakeReference(summary.byte_count, summary.checksum);
+    const std::string bytes = SerializeLegacySegment(*model, rows, /*seed=*/0);
+    ASSERT_OK(WriteFileAtomically(cluster_.GetFileSystem(kBuilder),
+                                  GetPath(file), bytes));
+    file = GetFileKey(file).MakeReference(bytes.size(), ComputeCrc32c(bytes));
     cluster_.StartNode(kBuilder);
     cluster_.RunFor(5s);
 
@@ -77,7 +70,9 @@ class FileIdentityTest : public WorkerTest {
 };
 
 TEST_F(FileIdentityTest, SeedsTheChecksumsOfASegment) {
-  EXPECT_EQ(ReadFile(kBuilder, WriteSegment())[kFeaturesOffset], 2);
+  EXPECT_NE(ReadFile(kBuilder, WriteSegment())[kFeaturesOffset] &
+                kSeededChecksumFeature,
+            0);
 }
 
 TEST_F(FileIdentityTest, NeverServesAPredecessorUnderASegmentsName) {

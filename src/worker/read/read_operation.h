@@ -92,6 +92,9 @@ class TimeSlice {
         "the read expired in the queue of node %s", operation_.node.node_id));
   }
 
+  // Charges work that the estimate of the last step did not cover.
+  void AddWork(uint64_t byte_count) { used_byte_count_ += byte_count; }
+
  private:
   const ReadOperation& operation_;
   uint64_t used_byte_count_ = 0;

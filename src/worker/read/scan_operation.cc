@@ -1,19 +1,18 @@
 #include "worker/read/scan_operation.h"
 
 #include <algorithm>
-#include <climits>
 #include <functional>
 #include <numeric>
 #include <utility>
 
 #include "attributes/schema.h"
 #include "base/async.h"
-#include "kernels/code_scan.h"
 #include "metadata/candidate_encoding.h"
 #include "metadata/manifest.h"
 #include "segment/scan/filtered_scan.h"
-#include "worker/read/list_recorder.h"
+#include "worker/read/live_row_filter.h"
 #include "worker/read/probe_ranges.h"
+#include "worker/read/request_margins.h"
 #include "worker/tasks/wire_rows.h"
 
 namespace sivf {
@@ -21,8 +20,12 @@ namespace {
 
 // Cost estimates, in bytes read. They affect scheduling, never a result.
 constexpr uint64_t kListLookupBytes = 128;
-constexpr uint64_t kCodeOverheadBytesPerRow = 8;
-constexpr uint64_t kMaxSharingQueryCount = 16;
+// The codes of a probed list's fine lists, and of the rows of the near ones.
+constexpr uint64_t kCodeBytesPerRow = 16;
+// A filtered scan reads only the blocks of codes that have a matching row.
+constexpr uint64_t kCodeBytesPerMatch = 256;
+// Preparing a query for the codes takes as long as reading this many rows.
+constexpr uint64_t kPreparationRowCount = 48;
 
 // Less work than this does not repay waking another thread.
 constexpr uint64_t kMinShardBytes = uint64_t{16} << 20;
@@ -30,24 +33,17 @@ constexpr uint64_t kMinShardBytes = uint64_t{16} << 20;
 // Bounds the list IDs that one routing call returns.
 constexpr uint64_t kMaxQueriesPerStep = 64;
 
-// Covers a query's two counters in the response.
-constexpr uint64_t kResultBytesPerQuery = 16;
+// Covers a query's three counters in the response.
+constexpr uint64_t kResultBytesPerQuery = 24;
 
 const Fingerprint& GetVerifiedFingerprint(const LiveSegment& segment) {
   return segment.segment->GetModel().GetFingerprint();
 }
 
-// A filtered scan reads only the blocks of codes that have a matching row.
-uint64_t EstimateScannedRowCount(const LiveSegment& segment) {
-  const uint64_t row_count = segment.info->row_count();
-  if (segment.matcher == nullptr) return row_count;
-  return std::min(row_count,
-                  segment.matcher->GetMaxMatchCount() * kCodeBlockRowCount);
-}
-
-bool ReadsMatchesDirectly(const LiveSegment& segment) {
-  return segment.matcher != nullptr &&
-         ExpectsDirectReads(*segment.segment, *segment.matcher);
+uint64_t CountReadRows(std::span<const ScanQuery> scans) {
+  uint64_t row_count = 0;
+  for (const ScanQuery& scan : scans) row_count += scan.read_row_count;
+  return row_count;
 }
 
 // Returns the size of the union of the segments' list ranges, at least 1.
@@ -100,6 +96,7 @@ absl::Status ScanOperation::Prepare() {
   SIVF_RETURN_IF_ERROR(ValidateSizes());
   SIVF_ASSIGN_OR_RETURN(probe_ranges_,
                         DecodeProbeRanges(request_, query_count_));
+  SIVF_ASSIGN_OR_RETURN(margins_, DecodeScanMargins(request_, query_count_));
   mean_probe_count_ = GetMeanProbeCount(probe_ranges_);
   if (IsRoutingShared()) SIVF_RETURN_IF_ERROR(ValidateSharedRouting());
   GroupSegments();
@@ -205,6 +202,19 @@ std::span<const ListId> ScanOperation::GetSharedListIds(size_t query) const {
       .subspan(list_offsets_[query], request_.list_counts(query));
 }
 
+// The estimate is for all lists of the segment.
+uint64_t ScanOperation::EstimateScanBytes(const LiveSegment& segment) const {
+  const uint64_t row_count = segment.info->row_count();
+  const uint64_t match_count = segment.matcher == nullptr
+                                   ? row_count
+                                   : segment.matcher->GetMaxMatchCount();
+  if (request_.is_exact() || segment.segment->GetCodes() == nullptr) {
+    return match_count * GetRowBytes(queries_.dimension);
+  }
+  return std::min(row_count * kCodeBytesPerRow,
+                  match_count * kCodeBytesPerMatch);
+}
+
 ScanOperation::Group ScanOperation::MakeGroup(IndexRange segments) const {
   const RoutingModel& model =
       read_.segments[segments.begin].segment->GetModel();
@@ -213,30 +223,28 @@ ScanOperation::Group ScanOperation::MakeGroup(IndexRange segments) const {
       IsRoutingShared() ? DivideRoundingUp(list_offsets_.back(), query_count_)
                         : mean_probe_count_,
       1, list_count);
-  uint64_t row_count = 0;
-  for (size_t index = segments.begin; index < segments.end; ++index) {
-    row_count += EstimateScannedRowCount(read_.segments[index]);
-  }
-  const uint64_t dimension = queries_.dimension;
-  const uint64_t row_bytes =
-      request_.is_exact() ? GetRowBytes(dimension)
-                          : dimension / CHAR_BIT + kCodeOverheadBytesPerRow;
   const auto members =
       std::span(read_.segments).subspan(segments.begin, segments.GetSize());
-  const uint64_t list_bytes =
-      row_count * row_bytes / CountCoveredLists(members) +
-      segments.GetSize() * kListLookupBytes;
-  // Queries for all lists share the lookups and reads of a narrow filter.
-  const uint64_t sharing_query_count =
-      mean_probe_count_ >= list_count &&
-              std::ranges::all_of(members, ReadsMatchesDirectly)
-          ? std::min(query_count_, kMaxSharingQueryCount)
-          : 1;
+  uint64_t member_bytes = 0;
+  bool is_exact = true;
+  for (const LiveSegment& segment : members) {
+    member_bytes += EstimateScanBytes(segment);
+    is_exact &= request_.is_exact() || segment.segment->GetCodes() == nullptr;
+  }
+  const uint64_t list_bytes = (member_bytes / CountCoveredLists(members)) +
+                              (members.size() * kListLookupBytes);
+  const uint64_t dimension = queries_.dimension;
+  const uint64_t reranking_bytes =
+      is_exact ? 0
+               : (kPreparationRowCount + request_.k()) * GetRowBytes(dimension);
   return {.segments = segments,
           .model = &model,
           .probe_count = probe_count,
-          .scan_bytes = probe_count * list_bytes / sharing_query_count,
-          .routing_bytes = IsRoutingShared() ? 0 : list_count * dimension};
+          // Steps that divide a query's lists would multiply its reranking.
+          .scan_bytes = (probe_count * list_bytes) +
+                        std::min(reranking_bytes, TimeSlice::kMaxBytes / 2),
+          .routing_bytes = IsRoutingShared() ? 0 : list_count * dimension,
+          .is_exact = is_exact};
 }
 
 void ScanOperation::GroupSegments() {
@@ -303,16 +311,21 @@ Task<absl::Status> ScanOperation::ScanShard(Shard& shard) {
                    request_.max_keys(shard.queries.begin + index)));
     shard.scans.push_back(
         {.vector = queries_.GetRow(shard.queries.begin + index),
-         .result = &shard.results[index]});
+         .result = &shard.results[index],
+         .margins = margins_[shard.queries.begin + index]});
   }
   TimeSlice slice(read_);
   for (size_t index = shard.groups.begin; index < shard.groups.end; ++index) {
     const Group& group = groups_[index];
     // An exact scan is limited by memory bandwidth unless queries share its
-    // lists.
-    const size_t batch_size = std::clamp<uint64_t>(
-        TimeSlice::kMaxBytes / (group.scan_bytes + group.routing_bytes),
-        request_.is_exact() ? kMaxQueriesPerStep : 1, kMaxQueriesPerStep);
+    // lists. The work of any other is known only afterwards, so its steps are
+    // short.
+    const size_t batch_size =
+        group.is_exact
+            ? kMaxQueriesPerStep
+            : std::clamp<uint64_t>(TimeSlice::kMaxBytes /
+                                       (group.scan_bytes + group.routing_bytes),
+                                   1, kPreparedQueryCount);
     for (size_t offset = 0; offset < query_count; offset += batch_size) {
       const size_t count = std::min(batch_size, query_count - offset);
       const size_t begin = shard.queries.begin + offset;
@@ -344,8 +357,8 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
                               : routed_list_ids[query]);
   }
   // In the order of IDs, the queries reach a common list in the same step.
-  std::vector<std::vector<ListId>> sorted_lists(
-      request_.is_exact() ? scans.size() : 0);
+  std::vector<std::vector<ListId>> sorted_lists(group.is_exact ? scans.size()
+                                                               : 0);
   for (size_t query = 0; query < sorted_lists.size(); ++query) {
     sorted_lists[query].assign(query_lists[query].begin(),
                                query_lists[query].end());
@@ -368,8 +381,12 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
           step / segment_steps, probe_steps);
       scans[query].list_ids = list_ids.subspan(probes.begin, probes.GetSize());
     }
+    const uint64_t previous_read_count = CountReadRows(scans);
     SIVF_CO_RETURN_IF_ERROR(ScanSegmentRange(
         group.segments.GetPart(step % segment_steps, segment_steps), scans));
+    const uint64_t read_bytes = (CountReadRows(scans) - previous_read_count) *
+                                GetRowBytes(queries_.dimension);
+    slice.AddWork(read_bytes - std::min(read_bytes, byte_count / step_count));
   }
   co_return absl::OkStatus();
 }
@@ -379,27 +396,20 @@ absl::Status ScanOperation::ScanSegmentRange(IndexRange range,
   const auto select = [range](const auto& all) {
     return std::span(all).subspan(range.begin, range.GetSize());
   };
-  const ListRecorder filter(select(read_.segments), read_.snapshot.changes);
-  const Precision precision =
-      request_.is_exact() ? Precision::kExact : Precision::kQuantized;
+  const LiveRowFilter filter(select(read_.segments), read_.snapshot.changes);
+  const ScanOptions options = {
+      request_.is_exact() ? Precision::kExact : Precision::kQuantized,
+      GetFirstListIndex(*read_.snapshot.manifest,
+                        GetVerifiedFingerprint(read_.segments[range.begin]))};
   size_t corrupt_index = 0;
-  absl::Status status =
+  const absl::Status status =
       matchers_.empty()
-          ? ScanSegments(select(segments_), filter, precision, scans,
+          ? ScanSegments(select(segments_), filter, options, scans,
                          corrupt_index)
           : ScanMatchingRows(select(segments_), select(matchers_), filter,
-                             precision, scans, corrupt_index);
-  if (!status.ok()) {
-    return read_.ReportCorruption(select(read_.segments)[corrupt_index],
-                                  status);
-  }
-  const uint32_t first_list_index =
-      GetFirstListIndex(*read_.snapshot.manifest,
-                        GetVerifiedFingerprint(read_.segments[range.begin]));
-  for (const ScanQuery& scan : scans) {
-    filter.SetListIndexes(first_list_index, *scan.result);
-  }
-  return absl::OkStatus();
+                             options, scans, corrupt_index);
+  if (status.ok()) return absl::OkStatus();
+  return read_.ReportCorruption(select(read_.segments)[corrupt_index], status);
 }
 
 absl::StatusOr<proto::ScanResults> ScanOperation::MergeShards() {
@@ -411,7 +421,9 @@ absl::StatusOr<proto::ScanResults> ScanOperation::MergeShards() {
     for (size_t query = 0; query < shards[0].results.size(); ++query) {
       TopK& merged = shards[0].results[query];
       uint64_t scanned_row_count = shards[0].scans[query].scanned_row_count;
+      uint64_t read_row_count = shards[0].scans[query].read_row_count;
       for (Shard& shard : shards.subspan(1)) {
+        read_row_count += shard.scans[query].read_row_count;
         scanned_row_count += shard.scans[query].scanned_row_count;
         for (const Candidate& candidate :
              std::move(shard.results[query]).TakeSorted()) {
@@ -421,6 +433,7 @@ absl::StatusOr<proto::ScanResults> ScanOperation::MergeShards() {
       const std::vector<Candidate> candidates = std::move(merged).TakeSorted();
       results.add_candidate_counts(candidates.size());
       results.add_scanned_row_counts(scanned_row_count);
+      results.add_read_row_counts(read_row_count);
       AppendCandidates(candidates, *results.mutable_candidates());
     }
   }

@@ -42,6 +42,7 @@ class ScanOperation {
     size_t probe_count = 0;      // The mean of the queries.
     uint64_t scan_bytes = 0;     // Per query.
     uint64_t routing_bytes = 0;  // Per query.
+    bool is_exact = false;       // Whether no segment is scanned by its codes.
   };
 
   struct Shard {
@@ -57,6 +58,7 @@ class ScanOperation {
   absl::Status ValidateSharedRouting() const;
   absl::Status ValidateQueries(IndexRange queries) const;
   std::span<const ListId> GetSharedListIds(size_t query) const;
+  uint64_t EstimateScanBytes(const LiveSegment& segment) const;
   Group MakeGroup(IndexRange segments) const;
   void GroupSegments();
   void PlanShards();
@@ -76,6 +78,7 @@ class ScanOperation {
   // Where each query's shared list IDs begin, then their total.
   std::vector<size_t> list_offsets_;
   std::vector<ProbeRange> probe_ranges_;  // Per query.
+  std::vector<ScanMargins> margins_;      // Per query.
   uint64_t mean_probe_count_ = 0;
   std::vector<const Segment*> segments_;  // Parallel to `read_.segments`.
   std::vector<const RowMatcher*>

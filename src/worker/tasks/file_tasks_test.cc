@@ -18,7 +18,7 @@ class FileTasksTest : public WorkerTest {
         TrainModel(transaction_id_), /*max_segment_rows=*/1000);
     cluster_.CrashNode(kReplica);
     EXPECT_OK(cluster_.GetFileSystem(kReplica).CorruptByte(
-        GetPath(GetFile()), GetFile().byte_count() / 2));
+        GetPath(GetFile()), GetFile().byte_count() / 8));
     cluster_.StartNode(kReplica);
     cluster_.RunFor(5s);
   }

@@ -36,7 +36,7 @@ absl::Status AddLiveRows(const LiveSegment& live, const ChangeSnapshot& changes,
       row_count += dead_rows.IsDeleted(row) ? 0 : 1;
     }
     lists[list_id].row_count += row_count;
-    lists[list_id].radius_sum += double{entry->encoding.radius} * row_count;
+    lists[list_id].radius_sum += double{entry->radius} * row_count;
   }
   return absl::OkStatus();
 }

@@ -117,7 +117,7 @@ class SegmentBuilder {
         SIVF_ASSIGN_OR_RETURN(
             summary, WriteSegment(*model_, input.rows, input.list_ids,
                                   context.node.background_executor, file,
-                                  kAllSegmentFeatures, key.GetChecksumSeed()));
+                                  key.GetChecksumSeed()));
         return absl::OkStatus();
       });
     };
@@ -146,6 +146,7 @@ class SegmentBuilder {
     info.set_max_row_id(summary.max_row_id);
     info.set_list_begin(summary.list_begin);
     info.set_list_end(summary.list_end);
+    info.set_has_current_format(true);
     info.add_node_ids(task_.context.node.node_id);
     return info;
   }

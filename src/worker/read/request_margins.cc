@@ -1,0 +1,35 @@
+#include "worker/read/request_margins.h"
+
+#include <cmath>
+#include <utility>
+
+namespace sivf {
+
+absl::StatusOr<std::vector<ScanMargins>> DecodeScanMargins(
+    const proto::ScanQueries& request, size_t query_count) {
+  const int count = request.list_margins_size();
+  if ((count != 0 && std::cmp_not_equal(count, query_count)) ||
+      request.row_margins_size() != count ||
+      request.refinement_margins_size() != count) {
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "list_margins has %d elements, row_margins %d and refinement_margins "
+        "%d, for %d queries",
+        count, request.row_margins_size(), request.refinement_margins_size(),
+        query_count));
+  }
+  std::vector<ScanMargins> margins(query_count);
+  for (int query = 0; query < count; ++query) {
+    margins[query] = {request.list_margins(query), request.row_margins(query),
+                      request.refinement_margins(query)};
+    const auto [list, row, refinement] = margins[query];
+    for (const float margin : {list, row, refinement}) {
+      if (std::isfinite(margin) && margin >= 0) continue;
+      return absl::InvalidArgumentError(absl::StrFormat(
+          "query %d has the margin %g, expected a finite value of at least 0",
+          query, margin));
+    }
+  }
+  return margins;
+}
+
+}  // namespace sivf
