@@ -37,6 +37,22 @@ RC_GTEST_PROP(TopKTest, MergeOfAnyPartitionEqualsTheGlobalSelection,
   RC_ASSERT(std::move(merged).TakeSorted() == expected);
 }
 
+TEST(TopKTest, SortsManyKeysThatAreEqualInFloat32) {
+  constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  std::vector<Candidate> expected;
+  // The IDs order -0 and 0, which are equal.
+  for (const double key : {-kInfinity, -1e300, -1e200, -2.0, -1e-60, 0.0, -0.0,
+                           1e-60, 1.0, 1 + 1e-12, 1.5, 1e200, kInfinity}) {
+    for (int i = 0; i < 30; ++i) {
+      expected.push_back({.key = key, .id = expected.size()});
+    }
+  }
+  std::vector<Candidate> candidates = expected;
+  std::ranges::shuffle(candidates, std::mt19937(1));
+  SortByKey(candidates);
+  EXPECT_EQ(candidates, expected);
+}
+
 TEST(TopKTest, SortsDistinctKeysOfEveryCount) {
   std::vector<Candidate> expected;
   for (RowId id = 0; id < 140; ++id) {

@@ -50,6 +50,10 @@ constexpr EffortLevel kMinSmallBoundingLevel = 4;
 constexpr EffortLevel kExtrapolationHeadroom = 4;
 constexpr EffortLevel kCentralLevelsPerBucket = 8;
 
+// Where central queries need more on average, their level with its confidence
+// bound and its headroom is about 60.
+constexpr EffortLevel kMaxPreciseCentralLevel = 48;
+
 // Returns the trials that scan the most lists at the least level. At greater
 // ones, those of sparse regions scan many lists too.
 std::vector<LevelTrial> SelectHardTrials(std::vector<LevelTrial> trials) {
@@ -81,6 +85,13 @@ void CalibrationTrials::Append(const CalibrationTrials& other) {
     std::ranges::copy(other.further_views[bucket],
                       std::back_inserter(further_views[bucket]));
   }
+}
+
+bool NeedsMostLists(const CalibrationTrials& trials, double target_recall) {
+  const std::vector<LevelTrial>& typical = trials.GetTypicalTrials();
+  return !typical.empty() &&
+         MissBound(typical, 0).GetMiss(kMaxPreciseCentralLevel) >
+             1 - target_recall;
 }
 
 std::vector<EffortLevel> FitBucketLevels(const CalibrationTrials& trials,

@@ -51,6 +51,10 @@ struct CalibrationTrials {
   std::array<std::vector<LevelTrial>, kBucketKs.size()> further_views;
 };
 
+// Returns whether the central queries of `trials` need so many lists that a
+// precise level is not worth further trials.
+bool NeedsMostLists(const CalibrationTrials& trials, double target_recall);
+
 // Returns for each bucket the least level at which unseen queries like those of
 // `trials` reach `target_recall` with high confidence, in a collection of
 // `row_count` rows. Without trials, that is kAllListsLevel. The buckets after

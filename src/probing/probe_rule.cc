@@ -118,10 +118,13 @@ HitEstimate EstimateHits(HitFeatures features) {
 std::array<std::vector<uint32_t>, 2> OrderRanks(const HitEstimate& estimate) {
   std::vector<uint32_t> by_distance(estimate.scores.size() - 1);
   std::iota(by_distance.begin(), by_distance.end(), 0);
-  std::vector<uint32_t> by_score = by_distance;
-  std::ranges::sort(by_score, {}, [&](uint32_t rank) {
-    return std::pair(-estimate.scores[rank], rank);
-  });
+  std::vector<Candidate> lists(by_distance.size());  // Each ID is a rank.
+  for (const uint32_t rank : by_distance) {
+    lists[rank] = {.key = -estimate.scores[rank], .id = rank};
+  }
+  SortByKey(lists);
+  std::vector<uint32_t> by_score(lists.size());
+  std::ranges::transform(lists, by_score.begin(), &Candidate::id);
   return {std::move(by_score), std::move(by_distance)};
 }
 
@@ -309,6 +312,7 @@ class ProbeRule {
         EstimateModelLongRows(model, hit_count, progress_.sample_evidence);
     for (const std::vector<uint32_t>& ranks : OrderRanks(sample_estimate)) {
       std::vector<CheckedList> lists;
+      lists.reserve(scanned_list_count_);
       for (const uint32_t rank : ranks) {
         if (!IsScanned(rank) ||
             (!long_row_shares.empty() &&

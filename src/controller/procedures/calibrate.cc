@@ -94,6 +94,7 @@ CalibrationResult MeasureLevels(const Scope& scope,
   fitted.central_levels.resize(kBucketKs.size(),
                                means.empty() ? kAllListsLevel : 0);
   for (const RowBatch& group : means) {
+    if (std::ranges::min(fitted.central_levels) >= kAllListsLevel) break;
     SIVF_CO_ASSIGN_OR_RETURN(const CalibrationTrials central_trials,
                              co_await RunTrials(scope, group));
     std::ranges::transform(FitBucketLevels(central_trials, target_recall,

@@ -181,8 +181,9 @@ Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
       (queries.GetVectors().GetRowCount() + kQueryBatchSize - 1) /
       kQueryBatchSize;
   const size_t concurrency = ChooseBatchConcurrency(scope.term);
-  const double permitted_miss =
-      1 - GetTargetRecall(scope.term.GetManifest()->settings());
+  const double target_recall =
+      GetTargetRecall(scope.term.GetManifest()->settings());
+  const double permitted_miss = 1 - target_recall;
   CalibrationTrials trials;
   // It sets the depth of the rankings, which affects the recall. So the trials
   // use the count that later searches will have, as far as it is known.
@@ -196,6 +197,10 @@ Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
                                    typical_probe_count);
                              }));
     for (const CalibrationTrials& batch : batches) trials.Append(batch);
+    if (queries.ids.empty() && !HasFewRows(scope.term) &&
+        NeedsMostLists(trials, target_recall)) {
+      co_return CalibrationTrials{};
+    }
     const std::vector<LevelTrial>& typical = trials.GetTypicalTrials();
     if (!queries.ids.empty() && !typical.empty()) {
       typical_probe_count = InterpolateProbeCount(

@@ -12,7 +12,8 @@ Task<absl::StatusOr<RowBatch>> SampleStoredRows(const Scope& scope,
                                                 uint64_t row_count);
 
 // Runs the trials of `queries`, which have IDs only if they are stored rows.
-// Stops at the least number of trials if IsNearlyExhaustive.
+// Stops at the least number of trials if IsNearlyExhaustive. Yields no trial if
+// central queries on many rows NeedsMostLists.
 Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
                                                   const RowBatch& queries);
 
