@@ -291,6 +291,27 @@ TEST_F(SeededSearchTest, AsksOnlyWorkersOfProbedLists) {
   }
 }
 
+TEST_F(SeededSearchTest, AsksOnlyWorkersOfProbedListsUnderTwoModels) {
+  ASSERT_OK(collection_.WaitForJob(
+      collection_.StartImport({collection_.GenerateRows(2 * kRowCount, 900)},
+                              collection_.GenerateRows(0, 5))));
+  for (const uint32_t probe_count : {0, 1, 12}) {
+    SearchOptions options{.k = 1, .probe_count = probe_count};
+    const std::vector<SearchResult> actual = Search(options);
+    options.force_per_segment_routing = true;
+    for (size_t i = 0; const SearchResult& expected : Search(options)) {
+      const SearchResult& result = actual.at(i++);
+      ASSERT_EQ(result.hits, expected.hits) << "probe_count=" << probe_count;
+      ASSERT_EQ(result.stats.scanned_row_count,
+                expected.stats.scanned_row_count);
+      ASSERT_FALSE(result.is_routing_shared);
+      if (probe_count != 1) continue;
+      ASSERT_LE(result.stats.worker_count, 2);
+      ASSERT_EQ(result.stats.routing_count, 2);
+    }
+  }
+}
+
 TEST_F(SeededSearchTest, NamesOnlySegmentsWithoutResponsiveHolder) {
   const SearchOptions options{.k = 50, .probe_count = 8, .allow_partial = true};
   const std::vector<SearchResult> expected = Search(options);

@@ -158,13 +158,19 @@ std::vector<NodeIds> PlaceShards(size_t shard_count, const NodeIds& workers,
   // Distances below half the ring make all pairs of holders distinct.
   const size_t stride =
       std::max<size_t>(1, (worker_count - 1) / 2 / (run_length * copy_count));
+  // With so few workers, a query needs most shards. See
+  // journal/holder-cover.md.
+  const bool has_two_covers =
+      copy_count == 1 && (worker_count == 4 || worker_count == 6);
   std::vector<NodeIds> holders(shard_count);
   for (size_t shard = 0; shard < shard_count; ++shard) {
     const size_t first = shard * worker_count / shard_count;
     holders[shard].push_back(workers[first]);
     for (size_t copy = 0; copy < copy_count; ++copy) {
       const size_t step = (shard % run_length * copy_count) + copy;
-      const size_t distance = 1 + (step * stride % (worker_count - 1));
+      size_t distance = 1 + (step * stride % (worker_count - 1));
+      // Every other worker of the ring then covers all shards.
+      if (has_two_covers) distance |= 1;
       holders[shard].push_back(workers[(first + distance) % worker_count]);
     }
   }

@@ -81,6 +81,7 @@ class FanoutDriver {
       : loop_(context.loop),
         transport_(context.transport),
         metrics_(metrics),
+        tracker_(context.node_id),
         lease_renewer_(loop_, transport_) {}
 
   StageTimer TimeReadIndex() { return {loop_, metrics_.stages.read_index}; }

@@ -64,14 +64,14 @@ ReadTargets SelectTargets(const ScanRound& round,
   return targets;
 }
 
-// Returns whether `plan` reads `segment` in a round of `step`.
-bool ReadsSegment(SearchStep step, const QueryPlan& plan,
+// Returns whether `plan` reads `segment` in `round`.
+bool ReadsSegment(const ScanRound& round, const QueryPlan& plan,
                   const proto::SegmentInfo& segment) {
-  return !HasRoutedLists(step) ||
-         std::ranges::any_of(plan.GetLists(), [&](const ProbedList& list) {
-           return segment.list_begin() <= list.list_id &&
-                  list.list_id < segment.list_end();
-         });
+  if (!HasRoutedLists(round.step)) return true;
+  const auto [begin, end] = round.setup.layout.FindIntervals(segment);
+  return std::ranges::any_of(plan.GetLists(), [&](const ProbedList& list) {
+    return begin <= list.interval_index && list.interval_index < end;
+  });
 }
 
 // Removes and returns the targets that the round must not ask. Splits a group
@@ -85,11 +85,11 @@ ReadTargets TakeExcludedTargets(const ScanRound& round,
   };
   const auto is_needed = [&](const proto::SegmentInfo* segment) {
     return std::ranges::any_of(plans, [&](const QueryPlan* plan) {
-      return ReadsSegment(round.step, *plan, *segment);
+      return ReadsSegment(round, *plan, *segment);
     });
   };
   for (const ReadTarget& target : std::exchange(targets, {})) {
-    if (std::ranges::any_of(target.group->parts, is_excluded)) {
+    if (std::ranges::any_of(target.group->created_parts, is_excluded)) {
       std::ranges::copy(SplitTarget(target, is_needed),
                         std::back_inserter(targets));
     } else {
@@ -178,7 +178,7 @@ class RoundQueries {
   bool NeedsSegment(const proto::SegmentInfo& segment) const {
     return std::ranges::any_of(queries_, [&](const Query& query) {
       return query.plan != nullptr &&
-             ReadsSegment(round_.step, *query.plan, segment);
+             ReadsSegment(round_, *query.plan, segment);
     });
   }
 
@@ -227,7 +227,11 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
   scan.set_k(round_.setup.GetCandidateCount());
   scan.set_is_exact(round_.is_exact);
   scan.set_disable_memoization(options.force_per_segment_routing);
-  if (has_lists_) scan.set_fingerprint(round_.setup.model->GetFingerprint());
+  if (has_lists_) {
+    scan.set_fingerprint(
+        round_.setup.models[targets.front().group->model_index]
+            ->GetFingerprint());
+  }
   scan.set_includes_attributes(options.includes_attributes);
   scan.set_is_calibration(options.is_calibration);
   scan.set_is_background(options.is_background);
@@ -350,9 +354,12 @@ absl::Status RoundQueries::CollectMatches(const SegmentReadOutcome& outcome,
     size_t first_candidate = 0;
     for (int position = 0; const uint32_t index : request_queries_[i]) {
       std::optional<SegmentMatches>& query_matches = matches[index];
-      // The first requests of a round go to distinct nodes.
       if (query_matches.has_value() && !request.is_retry) {
-        query_matches->asked_node_ids.push_back(request.node_id);
+        // The first requests to one node are adjacent.
+        std::vector<NodeId>& node_ids = query_matches->asked_node_ids;
+        if (node_ids.empty() || node_ids.back() != request.node_id) {
+          node_ids.push_back(request.node_id);
+        }
       }
       if (results == nullptr) continue;
       if (query_matches.has_value()) {
@@ -370,7 +377,7 @@ void RoundQueries::RecordMissingSegments(const ReadTargets& targets,
                                          const QueryPlan& plan,
                                          SegmentMatches& matches) const {
   for (const proto::SegmentInfo* segment : GetSegments(targets)) {
-    if (ReadsSegment(round_.step, plan, *segment)) {
+    if (ReadsSegment(round_, plan, *segment)) {
       matches.missing_segment_ids.push_back(segment->segment_id());
       matches.last_error.Update(error);
     }

@@ -6,8 +6,26 @@
 #include <utility>
 
 #include "base/status.h"
+#include "coordinator/fanout/holder_cover.h"
 
 namespace sivf {
+namespace {
+
+Duration SumWork(const ReadTargets& targets) {
+  Duration work{};
+  for (const ReadTarget& target : targets) work += target.work;
+  return work;
+}
+
+// Returns how much work of `targets` a worker of the cover takes before a
+// further worker is worth its message and its own preparation of each query.
+Duration GetToleratedWork(const ReadTargets& targets, size_t cover_size) {
+  if (cover_size == 0) return Duration::zero();
+  return std::min(SumWork(targets) / static_cast<Duration::rep>(cover_size),
+                  SegmentFanout::kMaxCoverWork);
+}
+
+}  // namespace
 
 std::vector<const proto::SegmentInfo*> GetSegments(const ReadTargets& targets) {
   std::vector<const proto::SegmentInfo*> segments;
@@ -21,7 +39,7 @@ std::vector<const proto::SegmentInfo*> GetSegments(const ReadTargets& targets) {
 ReadTargets SplitTarget(const ReadTarget& target,
                         const SegmentPredicate& is_needed) {
   ReadTargets parts;
-  for (const SegmentGroup& part : target.group->parts) {
+  for (const SegmentGroup& part : target.group->GetParts()) {
     if (is_needed(part.segments.front())) parts.push_back({&part});
   }
   for (ReadTarget& part : parts) part.work = target.work / std::ssize(parts);
@@ -127,7 +145,7 @@ ReadTargets SegmentFanout::SplitUnreadableGroups(ReadTargets targets) {
   };
   ReadTargets result;
   for (const ReadTarget& target : targets) {
-    if (target.group->parts.empty() ||
+    if (target.group->segments.size() == 1 ||
         std::ranges::none_of(target.group->segments, is_unreadable)) {
       result.push_back(target);
     } else {
@@ -154,13 +172,13 @@ std::optional<MonotonicTime> SegmentFanout::FindUnreadableTime(
 ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
                                        std::optional<size_t> parent_index,
                                        MonotonicTime now) {
+  const std::vector<std::string_view> cover =
+      SelectCover(targets, parent_index, now);
+  const Duration new_worker_penalty =
+      kNewWorkerPenalty + GetToleratedWork(targets, cover.size());
   struct Assignment {
-    WorkerTracker::Cost GetCost() const {
-      return {cost.first,
-              cost.second + (targets.empty() ? kNewWorkerPenalty : work)};
-    }
-
     bool is_eligible = false;
+    bool is_in_cover = false;
     WorkerTracker::Cost cost;
     ReadTargets targets;
     Duration work{};
@@ -186,10 +204,15 @@ ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
       Assignment& assignment = entry->second;
       if (is_new) {
         assignment.is_eligible = IsEligible(node_id, parent_index, now);
+        assignment.is_in_cover = std::ranges::binary_search(cover, node_id);
         assignment.cost = tracker_.GetCost(node_id, now);
       }
-      WorkerTracker::Cost cost = assignment.GetCost();
-      if (node_id != target.group->node_ids.front()) {
+      WorkerTracker::Cost cost = assignment.cost;
+      cost.second += assignment.is_in_cover || !assignment.targets.empty()
+                         ? assignment.work
+                         : new_worker_penalty;
+      if (!assignment.is_in_cover &&
+          node_id != target.group->node_ids.front()) {
         cost.second += kLaterHolderPenalty;
       }
       if (assignment.is_eligible && (best == nullptr || cost < best_cost)) {
@@ -205,21 +228,57 @@ ReadTargets SegmentFanout::AddAttempts(const ReadTargets& targets,
     }
   }
 
-  for (const auto& [key, assignment] : assignments) {
-    if (assignment.targets.empty()) continue;
-    const Duration work = assignment.work + kMessageWork;
-    attempts_.push_back(
-        {.node_id = NodeId(key.first),
-         .targets = assignment.targets,
-         .work = work,
-         .parent_index = parent_index,
-         .start_time = now,
-         .unretried_targets = assignment.targets,
-         .retry_time = now + std::min(kMessageWork +
-                                          tracker_.GetHedgeAge(assignment.work),
-                                      unconditional_hedge_age_)});
+  for (auto& [key, assignment] : assignments) {
+    AddWorkerAttempts(key.first, std::move(assignment.targets), parent_index,
+                      now);
   }
   return unassigned;
+}
+
+std::vector<std::string_view> SegmentFanout::SelectCover(
+    const ReadTargets& targets, std::optional<size_t> parent_index,
+    MonotonicTime now) const {
+  std::vector<std::span<const NodeId>> holder_lists;
+  holder_lists.reserve(targets.size());
+  for (const ReadTarget& target : targets) {
+    holder_lists.emplace_back(target.group->node_ids);
+  }
+  std::vector<std::string_view> cover = SelectHolderCover(
+      holder_lists, [&](const NodeId& node_id) -> std::optional<Duration> {
+        const auto [is_unresponsive, load] = tracker_.GetCost(node_id, now);
+        if (is_unresponsive || !IsEligible(node_id, parent_index, now)) {
+          return std::nullopt;
+        }
+        return kNewWorkerPenalty + std::max(load, Duration::zero()) -
+               (tracker_.IsLocal(node_id) ? kLocalWorkerDiscount : 0ms);
+      });
+  std::ranges::sort(cover);
+  return cover;
+}
+
+void SegmentFanout::AddWorkerAttempts(std::string_view node_id,
+                                      ReadTargets targets,
+                                      std::optional<size_t> parent_index,
+                                      MonotonicTime now) {
+  // The list IDs of a request belong to one model.
+  for (auto begin = targets.begin(); begin != targets.end();) {
+    const uint32_t model_index = begin->group->model_index;
+    const auto end =
+        std::partition(begin, targets.end(), [&](const ReadTarget& target) {
+          return target.group->model_index == model_index;
+        });
+    const ReadTargets model_targets(std::exchange(begin, end), end);
+    const Duration work = SumWork(model_targets);
+    attempts_.push_back(
+        {.node_id = NodeId(node_id),
+         .targets = model_targets,
+         .work = work + kMessageWork,
+         .parent_index = parent_index,
+         .start_time = now,
+         .unretried_targets = model_targets,
+         .retry_time = now + std::min(kMessageWork + tracker_.GetHedgeAge(work),
+                                      unconditional_hedge_age_)});
+  }
 }
 
 bool SegmentFanout::IsEligible(const NodeId& node_id,
@@ -249,10 +308,16 @@ bool SegmentFanout::TryChargeHedge(const Attempt& attempt, MonotonicTime now) {
 bool SegmentFanout::IsCongested() const {
   constexpr size_t kMinStragglerLimit = 2;
   constexpr size_t kAttemptsPerStraggler = 10;
-  const size_t outstanding_count =
-      std::ranges::count_if(attempts_, [](const Attempt& attempt) {
-        return !attempt.parent_index && !attempt.unretried_targets.empty();
-      });
+  size_t outstanding_count = 0;
+  // The first attempts of one worker are adjacent, and count once.
+  const NodeId* last_node_id = nullptr;
+  for (const Attempt& attempt : attempts_) {
+    if (attempt.parent_index || attempt.unretried_targets.empty()) continue;
+    if (last_node_id == nullptr || *last_node_id != attempt.node_id) {
+      ++outstanding_count;
+    }
+    last_node_id = &attempt.node_id;
+  }
   return outstanding_count >
          std::max(kMinStragglerLimit, attempts_.size() / kAttemptsPerStraggler);
 }

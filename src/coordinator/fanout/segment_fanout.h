@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -29,7 +30,7 @@ std::vector<const proto::SegmentInfo*> GetSegments(const ReadTargets& targets);
 using SegmentPredicate = std::function<bool(const proto::SegmentInfo*)>;
 
 // Returns one target per segment of `target` that satisfies `is_needed`.
-// Requires a group with parts.
+// Requires a group of more than one segment.
 ReadTargets SplitTarget(const ReadTarget& target,
                         const SegmentPredicate& is_needed);
 
@@ -52,7 +53,7 @@ class SegmentFanout {
     kSuperseded,  // An ancestor has answered.
   };
 
-  // One request to one worker.
+  // One request to one worker, for segments of one model.
   struct Attempt {
     NodeId node_id;
     ReadTargets targets;
@@ -75,8 +76,15 @@ class SegmentFanout {
   // also delays the others on the network. See journal/cluster-throughput.md.
   static constexpr Duration kNewWorkerPenalty = 2ms;
 
+  // A request to the coordinator's own node needs no network.
+  static constexpr Duration kLocalWorkerDiscount = 500us;
+
+  // A read with more work per worker of its cover uses further holders.
+  static constexpr Duration kMaxCoverWork = 8ms;
+
   // Adjacent shards have one first holder, so a query needs fewer workers if
-  // those are asked. A read accepts this much imbalance for that.
+  // those are asked. Outside a cover, a read accepts this much imbalance for
+  // that.
   static constexpr Duration kLaterHolderPenalty = 1ms;
 
   // The groups and `tracker` must outlive this object. A split omits the
@@ -125,6 +133,15 @@ class SegmentFanout {
   ReadTargets AddAttempts(const ReadTargets& targets,
                           std::optional<size_t> parent_index,
                           MonotonicTime now);
+
+  // Returns the sorted result of SelectHolderCover.
+  std::vector<std::string_view> SelectCover(const ReadTargets& targets,
+                                            std::optional<size_t> parent_index,
+                                            MonotonicTime now) const;
+
+  // Appends one attempt per model of `targets`.
+  void AddWorkerAttempts(std::string_view node_id, ReadTargets targets,
+                         std::optional<size_t> parent_index, MonotonicTime now);
 
   bool IsEligible(const NodeId& node_id, std::optional<size_t> parent_index,
                   MonotonicTime now) const;

@@ -19,6 +19,7 @@ namespace {
 using State = SegmentFanout::State;
 using testing::ElementsAre;
 
+constexpr const char* kLocalNodeId = "l";
 constexpr MonotonicTime kStart{1h};
 constexpr MonotonicTime kDeadline = kStart + 1s;
 constexpr MonotonicTime kHedgeTime =
@@ -27,7 +28,8 @@ constexpr MonotonicTime kHedgeTime =
 class SegmentFanoutTest : public testing::Test {
  protected:
   // Segment i + 1 is held by the nodes named by the letters of `holders[i]`.
-  SegmentFanout StartFanout(const std::vector<std::string>& holders) {
+  SegmentFanout StartFanout(const std::vector<std::string>& holders,
+                            Duration work = 0s) {
     ReadTargets targets;
     for (const std::string& letters : holders) {
       proto::SegmentInfo& segment = segments_.emplace_back();
@@ -35,7 +37,7 @@ class SegmentFanoutTest : public testing::Test {
       SegmentGroup& group = groups_.emplace_back();
       group.segments = {&segment};
       for (const char letter : letters) group.node_ids.emplace_back(1, letter);
-      targets.push_back({&group});
+      targets.push_back({&group, work});
     }
     return {targets, tracker_, kStart, kDeadline};
   }
@@ -48,7 +50,7 @@ class SegmentFanoutTest : public testing::Test {
 
   std::deque<proto::SegmentInfo> segments_;
   std::deque<SegmentGroup> groups_;
-  WorkerTracker tracker_;
+  WorkerTracker tracker_{kLocalNodeId};
 };
 
 TEST_F(SegmentFanoutTest, PrefersHolderWithLessOutstandingWork) {
@@ -64,6 +66,30 @@ TEST_F(SegmentFanoutTest, AvoidsSilentHolderDespiteLessOutstandingWork) {
 
 TEST_F(SegmentFanoutTest, SendsSmallReadToFewWorkers) {
   EXPECT_EQ(GetAskedNodes(StartFanout({"bc", "ab", "bd"})), "b");
+}
+
+TEST_F(SegmentFanoutTest, PrefersLaterHoldersThatCoverMoreGroups) {
+  EXPECT_EQ(GetAskedNodes(StartFanout({"ay", "by", "cy", "dz", "ez"})), "yz");
+}
+
+TEST_F(SegmentFanoutTest, AsksTwoWorkersOfARingOfFourUnlessTheWorkIsLarge) {
+  const std::vector<std::string> ring = {"ab", "bc", "cl", "la"};
+  EXPECT_EQ(GetAskedNodes(StartFanout(ring, 3ms)), "bl");
+  EXPECT_EQ(GetAskedNodes(StartFanout(ring, 50ms)).size(), 4);
+  tracker_.RecordRequest(kLocalNodeId, 2ms, kStart);
+  tracker_.RecordRequest("b", 2ms, kStart);
+  EXPECT_EQ(GetAskedNodes(StartFanout(ring, 3ms)), "ac");
+}
+
+TEST_F(SegmentFanoutTest, SendsOneRequestPerWorkerAndModel) {
+  StartFanout({"ab", "ac", "ab"});
+  groups_[2].model_index = 1;
+  SegmentFanout fanout({{&groups_[0]}, {&groups_[2]}, {&groups_[1]}}, tracker_,
+                       kStart, kDeadline);
+  ASSERT_EQ(GetAskedNodes(fanout), "aa");
+  EXPECT_THAT(GetSegmentIds(fanout.GetAttempts()[0].targets),
+              ElementsAre(1, 2));
+  EXPECT_THAT(GetSegmentIds(fanout.GetAttempts()[1].targets), ElementsAre(3));
 }
 
 TEST_F(SegmentFanoutTest, AvoidsSlowHolderUntilItsSamplesExpire) {

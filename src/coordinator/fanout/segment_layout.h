@@ -15,21 +15,29 @@
 
 namespace sivf {
 
-// Segments with the same holders. A read sends them to one holder together, so
-// that the recent segments of a list range add no worker to a query.
+// Segments with the same holders and fingerprint. A read sends them to one
+// holder together, so that the recent segments of a list range add no worker to
+// a query.
 struct SegmentGroup {
+  // Returns one group per segment, for a read that a holder can answer only in
+  // part. The first call creates them, so call it only on the event loop.
+  // Requires more than one segment.
+  std::span<const SegmentGroup> GetParts() const;
+
   std::vector<NodeId> node_ids;  // In the order of the oldest segment.
   std::vector<const proto::SegmentInfo*> segments;  // By ascending ID.
+  uint32_t model_index = 0;  // In SegmentLayout::GetModelRowCounts.
   uint64_t row_count = 0;
   std::vector<uint32_t> interval_indexes;  // Where it may have rows.
-  // One group per segment, for a read that a holder can answer only in part.
-  // Empty if this group has one segment.
-  std::span<const SegmentGroup> parts;
+  // Per segment, its first interval and the one after its last.
+  std::vector<std::pair<uint32_t, uint32_t>> segment_intervals;
+  mutable std::vector<SegmentGroup> created_parts;
 };
 
-// An index from lists to the groups of one commit. The list ranges of all
-// segments divide the list IDs into intervals, whose lists have equal groups.
-// Immutable and thread-safe.
+// An index from lists to the groups of one commit. The list ranges of each
+// model's segments divide its list IDs into intervals, whose lists have equal
+// groups. The intervals of all models are numbered consecutively. Immutable and
+// thread-safe.
 class SegmentLayout {
  public:
   // A group's part of each list of an interval.
@@ -38,12 +46,10 @@ class SegmentLayout {
     double row_count = 0;  // An estimate.
   };
 
-  explicit SegmentLayout(std::shared_ptr<const proto::Manifest> manifest);
-
-  // The groups refer to `group_parts_`.
-  SegmentLayout(const SegmentLayout&) = delete;
-  SegmentLayout& operator=(const SegmentLayout&) = delete;
-  SegmentLayout(SegmentLayout&&) = default;
+  // Reads only the segments that `previous`, the layout of any other commit of
+  // the collection, lacks. Does not retain it.
+  explicit SegmentLayout(std::shared_ptr<const proto::Manifest> manifest,
+                         const SegmentLayout* previous = nullptr);
 
   bool RetainsManifest(const proto::Manifest* manifest) const {
     return manifest_.get() == manifest;
@@ -52,7 +58,8 @@ class SegmentLayout {
   bool HasOneFingerprint() const { return model_row_counts_.size() <= 1; }
   uint32_t GetMaxListCount() const { return max_list_count_; }
   uint64_t GetRowCount() const { return row_count_; }
-  // Returns the stored rows of each fingerprint that the segments have.
+  // Returns the stored rows of each fingerprint that the segments have. A model
+  // index is a position in this map.
   const std::map<std::string, uint64_t>& GetModelRowCounts() const {
     return model_row_counts_;
   }
@@ -60,15 +67,17 @@ class SegmentLayout {
   const LongRowSummary* FindLongRows(const std::string& fingerprint) const;
   size_t GetWorkerCount() const { return worker_count_; }
 
-  // The following are meaningful only if HasOneFingerprint.
-
   size_t GetIntervalCount() const { return shares_.size(); }
-  uint32_t FindInterval(ListId list_id) const {
-    return list_intervals_[list_id];
+  uint32_t FindInterval(size_t model_index, ListId list_id) const {
+    return list_intervals_[model_index][list_id];
   }
   std::span<const Share> GetShares(uint32_t interval_index) const {
     return shares_[interval_index];
   }
+
+  // Returns the first interval of `segment` and the one after its last.
+  std::pair<uint32_t, uint32_t> FindIntervals(
+      const proto::SegmentInfo& segment) const;
 
   // Returns the group that holds most rows of the interval, if one does.
   std::optional<uint32_t> GetMajorityGroup(uint32_t interval_index) const {
@@ -76,21 +85,33 @@ class SegmentLayout {
   }
 
  private:
-  void GroupSegments();
-  void IndexIntervals();
-  void CreateGroupParts();
+  // The fields of a segment that a layout needs, in contiguous memory.
+  struct SegmentRecord {
+    const proto::SegmentInfo* segment = nullptr;
+    uint64_t row_count = 0;
+    ListId list_begin = 0;
+    ListId list_end = 0;
+    uint32_t group_index = 0;
+    bool has_long_rows = false;
+  };
+
+  uint32_t FindModelIndex(const std::string& fingerprint) const;
+  void RecordSegments(const SegmentLayout* previous);
+  void SummarizeGroups();
+  void NumberIntervals();
+  void ComputeShares();
   void SummarizeLongRows();
 
   const std::shared_ptr<const proto::Manifest> manifest_;
+  std::vector<SegmentRecord> records_;  // In the manifest's order.
   std::vector<SegmentGroup> groups_;
-  std::vector<SegmentGroup> group_parts_;
   uint32_t max_list_count_ = 0;
   uint64_t row_count_ = 0;
   std::map<std::string, uint64_t> model_row_counts_;
   std::map<std::string, LongRowSummary> long_rows_;  // By fingerprint.
   size_t worker_count_ = 0;
-  // By list ID, up to and including the list count.
-  std::vector<uint32_t> list_intervals_;
+  // By model index and list ID, up to and including the list count.
+  std::vector<std::vector<uint32_t>> list_intervals_;
   std::vector<std::vector<Share>> shares_;
   std::vector<std::optional<uint32_t>> majority_groups_;
 };

@@ -19,7 +19,7 @@ class WorkerTracker {
   using Cost = std::pair<bool, Duration>;
 
   static constexpr Duration kMinHedgeDelay = 4ms;
-  static constexpr Duration kMaxHedgeDelay = 30ms;
+  static constexpr Duration kMaxHedgeDelay = 25ms;
   // How long a failure counts against a worker.
   static constexpr Duration kPenaltyDuration = 1s;
   // A worker without a request for this long is forgotten, since it may have
@@ -28,6 +28,13 @@ class WorkerTracker {
   // Hedges are limited to one per this many requests, after an initial burst.
   static constexpr size_t kRequestsPerHedge = 20;
   static constexpr size_t kMaxHedgeBurst = 200;
+
+  explicit WorkerTracker(NodeId local_node_id = {})
+      : local_node_id_(std::move(local_node_id)) {}
+
+  bool IsLocal(const NodeId& node_id) const {
+    return node_id == local_node_id_;
+  }
 
   Cost GetCost(const NodeId& node_id, MonotonicTime now) const;
 
@@ -67,6 +74,7 @@ class WorkerTracker {
   Duration GetExcessLifetime() const;
   void RemoveIdleWorkers(MonotonicTime now);
 
+  const NodeId local_node_id_;
   absl::flat_hash_map<NodeId, WorkerState> workers_;
   MonotonicTime next_removal_time_ = MonotonicTime::min();
   Duration mean_overhead_{};

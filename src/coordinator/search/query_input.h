@@ -21,9 +21,10 @@ struct QueryInput {
   std::vector<RowId> held_out_ids;  // Ascending. They count as absent.
   ModelRankings rankings;           // For the probe rule.
   // For an explicit probe count.
-  std::shared_ptr<const RoutingModel> model;  // Null before the first ranking.
+  RoutingModels models;  // Empty before the first ranking.
   ProbeRange range;
-  std::vector<ListId> list_ids;  // Those of `range`, roughly nearest first.
+  // Per model, those of `range`, roughly nearest first.
+  std::vector<std::vector<ListId>> list_ids;
   // Present if the ranking was computed for a ThresholdPredictor.
   std::optional<QueryPosition> position;
 };

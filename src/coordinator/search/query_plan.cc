@@ -19,7 +19,7 @@ QueryPlan::QueryPlan(const SearchSetup& setup, QueryInput& input,
     : setup_(&setup),
       input_(&input),
       query_index_(query_index),
-      is_routing_shared_(sivf::IsRoutingShared(setup.layout, setup.options)),
+      is_routed_(!setup.options.force_per_segment_routing),
       is_exact_(setup.options.is_exact) {
   if (setup.goal.has_value()) class_ = setup.ClassifyQuery(input.vector);
   if (setup.rule.has_value()) {
@@ -72,7 +72,7 @@ void QueryPlan::BeginRound(ProbeRange range) {
   margins_ = SelectWiderMargins(margins_, ChooseMargins());
   range_ = std::move(range);
   probe_count_ += range_.GetSize();
-  step_ = is_routing_shared_ ? SearchStep::kRoute : SearchStep::kScanUnrouted;
+  step_ = is_routed_ ? SearchStep::kRoute : SearchStep::kScanUnrouted;
 }
 
 void QueryPlan::WidenTo(uint32_t probe_count) {
@@ -100,7 +100,7 @@ bool QueryPlan::NeedsRanking() const {
 }
 
 bool QueryPlan::NeedsPosition() const {
-  return setup_->predictor != nullptr && is_routing_shared_ && is_first_round_;
+  return setup_->predictor != nullptr && is_routed_ && is_first_round_;
 }
 
 void QueryPlan::SelectThreshold() {
@@ -119,26 +119,25 @@ void QueryPlan::SelectThreshold() {
   }
 }
 
-ListId QueryPlan::GetListId(uint32_t rank) const {
+ListId QueryPlan::GetListId(size_t model_index, uint32_t rank) const {
   if (!is_ranked_) return rank;
-  return probing_.has_value() ? input_->rankings.rankings[0].list_ids[rank]
-                              : input_->list_ids[rank - range_.begin];
+  return probing_.has_value()
+             ? input_->rankings.rankings[model_index].list_ids[rank]
+             : input_->list_ids[model_index][rank - range_.begin];
 }
 
 void QueryPlan::AssignLists() {
   const SegmentLayout& layout = setup_->layout;
-  matches_.routing_count += NeedsRanking() ? 1 : 0;
-  const uint32_t list_count = range_.GetSize();
+  const RoutingModels& models = setup_->models;
+  matches_.routing_count += NeedsRanking() ? models.size() : 0;
   const bool is_seeded = threshold_source_ == ThresholdSource::kSeedRound;
   const size_t nearest_count =
-      is_seeded ? (list_count / kListsPerSeedList) + 1 : 0;
-  lists_.reserve(list_count);
-  if (is_seeded) deferred_lists_.reserve(list_count);
+      is_seeded ? ((range_.GetSize() / kListsPerSeedList) + 1) * models.size()
+                : 0;
+  lists_.reserve(range_.GetSize() * models.size());
+  if (is_seeded) deferred_lists_.reserve(lists_.capacity());
   std::vector<uint32_t> seed_groups;
-  for (uint32_t rank = range_.begin; rank < range_.end; ++rank) {
-    if (range_.IsSkipped(rank)) continue;
-    const ListId list_id = GetListId(rank);
-    const ProbedList list{list_id, layout.FindInterval(list_id)};
+  const auto add_list = [&](const ProbedList& list) {
     const auto group = layout.GetMajorityGroup(list.interval_index);
     if (group.has_value() &&
         lists_.size() + deferred_lists_.size() < nearest_count) {
@@ -147,13 +146,21 @@ void QueryPlan::AssignLists() {
     const bool is_deferred =
         !seed_groups.empty() && std::ranges::count(seed_groups, group) == 0;
     (is_deferred ? deferred_lists_ : lists_).push_back(list);
+  };
+  for (uint32_t rank = range_.begin; rank < range_.end; ++rank) {
+    if (range_.IsSkipped(rank)) continue;
+    for (size_t index = 0; index < models.size(); ++index) {
+      if (rank >= models[index]->GetListCount()) continue;
+      const ListId list_id = GetListId(index, rank);
+      add_list({list_id, layout.FindInterval(index, list_id)});
+    }
   }
   step_ = deferred_lists_.empty() ? SearchStep::kScanLists
                                   : SearchStep::kScanSeedLists;
 }
 
 void QueryPlan::DelegateRouting() {
-  is_routing_shared_ = false;
+  is_routed_ = false;
   if (step_ == SearchStep::kRoute) step_ = SearchStep::kScanUnrouted;
 }
 

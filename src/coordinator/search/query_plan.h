@@ -53,7 +53,10 @@ class QueryPlan {
   const ProbeRange& GetRange() const { return range_; }
   // Of all rounds.
   uint32_t GetProbeCount() const { return probe_count_; }
-  bool IsRoutingShared() const { return is_routing_shared_; }
+  // Whether one ranking by the coordinator has served all segments.
+  bool IsRoutingShared() const {
+    return is_routed_ && setup_->layout.HasOneFingerprint();
+  }
   // Whether the current round scans without the codes.
   bool IsExact() const { return is_exact_; }
   // Of the current round. They never narrow, so no row's key grows.
@@ -124,7 +127,8 @@ class QueryPlan {
   // Starts a round after which the first `probe_count` lists are scanned.
   void WidenTo(uint32_t probe_count);
   void BeginUnrankedRound();
-  ListId GetListId(uint32_t rank) const;
+  // Requires a `rank` of the round, below the list count of the model.
+  ListId GetListId(size_t model_index, uint32_t rank) const;
   void FinishSeedScan();
   void FinishRound();
 
@@ -143,7 +147,7 @@ class QueryPlan {
   uint32_t probe_count_ = 0;
   size_t ranked_depth_ = 0;  // That of the last ApplyRule.
   ThresholdSource threshold_source_ = ThresholdSource::kCandidates;
-  bool is_routing_shared_;
+  bool is_routed_;  // By the coordinator, once per model.
   bool is_exact_;
   bool is_first_round_ = true;
   bool is_superseded_ = false;

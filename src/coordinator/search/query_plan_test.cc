@@ -62,7 +62,7 @@ struct PlanFixture {
 
   void AddRule() {
     setup.rule = {
-        .models = {setup.model},
+        .models = setup.models,
         .statistics = {{Metric::kL2, kListCount, uint64_t{100} * kListCount}},
         .goal = {.k = kK,
                  .has_filter = !options.compiled_filter.empty(),
@@ -79,7 +79,7 @@ struct PlanFixture {
                     .options = options,
                     .metrics = metrics,
                     .initial_probe_count = 4,
-                    .model = MakeModel(),
+                    .models = {MakeModel()},
                     .seeds_thresholds = false};
   QueryInput input{.vector = {-1}};
   uint32_t max_routed_probe_count = kListCount;
@@ -90,10 +90,10 @@ void RouteQuery(PlanFixture& fixture, QueryPlan& plan) {
   if (range.end > fixture.max_routed_probe_count) return plan.DelegateRouting();
   if (plan.NeedsRanking()) {
     QueryInput& input = fixture.input;
-    input.model = fixture.setup.model;
+    input.models = fixture.setup.models;
     input.range = range;
-    input.list_ids.resize(range.GetSize());
-    std::iota(input.list_ids.begin(), input.list_ids.end(), range.begin);
+    input.list_ids = {std::vector<ListId>(range.GetSize())};
+    std::iota(input.list_ids[0].begin(), input.list_ids[0].end(), range.begin);
   }
   plan.SelectThreshold();
   plan.AssignLists();
@@ -101,7 +101,7 @@ void RouteQuery(PlanFixture& fixture, QueryPlan& plan) {
 
 void ApplyRule(PlanFixture& fixture, QueryPlan& plan) {
   fixture.input.rankings =
-      RankModels({fixture.setup.model}, {fixture.input.vector, 1},
+      RankModels(fixture.setup.models, {fixture.input.vector, 1},
                  plan.GetRankingDepth())[0];
   plan.ApplyRule();
 }

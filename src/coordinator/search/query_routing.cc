@@ -73,7 +73,7 @@ void RankChunkForRule(const SearchSetup& setup,
     if (!plan->NeedsPosition() || input.position.has_value()) continue;
     const std::span list_ids(input.rankings.rankings[0].list_ids);
     input.position =
-        LocateQuery(*setup.model, input.vector,
+        LocateQuery(*setup.models.front(), input.vector,
                     list_ids.first(std::min<size_t>(
                         list_ids.size(), setup.initial_probe_count)));
   }
@@ -82,16 +82,22 @@ void RankChunkForRule(const SearchSetup& setup,
 void RankChunk(const SearchSetup& setup, std::span<QueryPlan* const> plans) {
   std::vector<ProbeRange> ranges(plans.size());
   std::ranges::transform(plans, ranges.begin(), &QueryPlan::GetRange);
-  std::vector<std::vector<ListId>> list_ids = SelectListRanges(
-      *setup.model, GatherVectors(GetInputs(plans)).GetVectors(), ranges);
-  for (size_t i = 0; i < plans.size(); ++i) {
-    QueryInput& input = plans[i]->GetInput();
-    input.model = setup.model;
-    input.range = ranges[i];
-    input.list_ids = std::move(list_ids[i]);
+  const RowBatch queries = GatherVectors(GetInputs(plans));
+  for (const QueryPlan* plan : plans) plan->GetInput().list_ids.clear();
+  for (const auto& model : setup.models) {
+    for (size_t i = 0; std::vector<ListId> & list_ids :
+                       SelectListRanges(*model, queries.GetVectors(), ranges)) {
+      plans[i++]->GetInput().list_ids.push_back(std::move(list_ids));
+    }
+  }
+  for (const QueryPlan* plan : plans) {
+    QueryInput& input = plan->GetInput();
+    input.models = setup.models;
+    input.range = plan->GetRange();
     input.position.reset();
-    if (plans[i]->NeedsPosition())
-      input.position = LocateQuery(*setup.model, input.vector, input.list_ids);
+    if (!plan->NeedsPosition()) continue;
+    input.position = LocateQuery(*setup.models.front(), input.vector,
+                                 input.list_ids.front());
   }
 }
 
@@ -102,7 +108,7 @@ Task<absl::Status> RankLists(const SearchContext& context,
   std::erase_if(plans, [&](const QueryPlan* plan) {
     const QueryInput& input = plan->GetInput();
     return !plan->NeedsRanking() ||
-           (input.model == setup.model && input.range == plan->GetRange() &&
+           (input.models == setup.models && input.range == plan->GetRange() &&
             (input.position.has_value() || !plan->NeedsPosition()));
   });
   co_return co_await RouteChunks(
@@ -117,10 +123,10 @@ size_t GetAdmittedListCount(const SearchSetup& setup) {
                           kMaxAdmittedProbeCount);
 }
 
-size_t CountLists(std::span<QueryPlan* const> plans) {
+size_t CountLists(const SearchSetup& setup, std::span<QueryPlan* const> plans) {
   size_t list_count = 0;
   for (const QueryPlan* plan : plans) list_count += plan->GetRange().GetSize();
-  return list_count;
+  return list_count * setup.models.size();
 }
 
 }  // namespace
@@ -172,11 +178,13 @@ Task<absl::Status> RouteQueries(const SearchContext& context,
                                 std::vector<QueryPlan*> plans,
                                 std::vector<Semaphore::Permit>& permits) {
   const std::span unadmitted(
-      std::ranges::upper_bound(plans, GetAdmittedListCount(setup), {},
-                               &QueryPlan::GetProbeCount),
+      std::ranges::upper_bound(
+          plans, GetAdmittedListCount(setup) / setup.models.size(), {},
+          &QueryPlan::GetProbeCount),
       plans.end());
   if (!unadmitted.empty()) {
-    if (auto permit = context.extra_lists.TryAcquire(CountLists(unadmitted))) {
+    if (auto permit =
+            context.extra_lists.TryAcquire(CountLists(setup, unadmitted))) {
       permits.push_back(*std::move(permit));
     } else {
       std::ranges::for_each(unadmitted, &QueryPlan::DelegateRouting);
@@ -188,7 +196,7 @@ Task<absl::Status> RouteQueries(const SearchContext& context,
   const auto assign_lists = [&] {
     std::ranges::for_each(plans, &QueryPlan::AssignLists);
   };
-  if (CountLists(plans) <= kMaxInlineListCount) {
+  if (CountLists(setup, plans) <= kMaxInlineListCount) {
     assign_lists();
   } else {
     co_await RunOn(context.loop, context.executor, assign_lists);
@@ -204,7 +212,7 @@ Task<absl::Status> RankListsEarly(const SearchContext& context, ReadScope scope,
                            co_await CreateSearchSetup(context, scope, options));
   const size_t depth = setup.rule.has_value() ? setup.rule->first_depth
                                               : setup.initial_probe_count;
-  if (setup.model == nullptr || depth > kMaxAdmittedProbeCount) {
+  if (setup.models.empty() || depth > kMaxAdmittedProbeCount) {
     co_return absl::OkStatus();
   }
   QueryPlans plans(setup, inputs);

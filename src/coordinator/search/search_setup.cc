@@ -14,24 +14,19 @@
 namespace sivf {
 namespace {
 
-// A seed round on a large share of the lists yields a tighter threshold than a
-// prediction: on four workers, it saves a sixth of the scan time. See
-// journal/one-machine-throughput.md.
-constexpr size_t kMinPredictedWorkerCount = 6;
-
 // Up to this size, the scan is a small part of a search's cost.
 constexpr uint64_t kMaxDefaultMarginRowCount = 50'000;
 
 // A partial result has no time left for a repetition, and each filter would
-// need its own model.
+// need its own model. One group's holder finds the threshold itself.
 bool MayPredictThresholds(const SearchContext& context,
                           const SearchSetup& setup) {
-  return context.predicts_thresholds && setup.model != nullptr &&
+  return context.predicts_thresholds && !setup.models.empty() &&
          !setup.options.allow_partial &&
          setup.options.max_held_out_count == 0 &&
          !setup.options.trial_level.has_value() &&
          !setup.options.is_reference && setup.options.compiled_filter.empty() &&
-         setup.layout.GetWorkerCount() >= kMinPredictedWorkerCount &&
+         setup.layout.GetGroups().size() > 1 &&
          setup.initial_probe_count < setup.layout.GetMaxListCount();
 }
 
@@ -137,10 +132,10 @@ Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
   }
   setup.initial_probe_count =
       GetInitialProbeCount(scope.snapshot, setup.layout, options);
-  const bool is_shared = IsRoutingShared(setup.layout, options);
+  const bool is_routed = !options.force_per_segment_routing;
   const bool uses_rule = options.probe_count == 0 &&
                          !NeedsAllLists(scope.snapshot, setup.layout, options);
-  if (!is_shared && !uses_rule) co_return setup;
+  if (!is_routed && !uses_rule) co_return setup;
   RoutingModels models;
   for (const auto& [fingerprint, row_count] :
        setup.layout.GetModelRowCounts()) {
@@ -149,13 +144,13 @@ Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
                                                      scope.deadline));
     models.push_back(std::move(model));
   }
-  if (is_shared) setup.model = models.front();
+  if (is_routed) setup.models = models;
   if (uses_rule) {
     setup.rule = CreateRuleSetup(scope.snapshot, setup, std::move(models));
   }
   if (MayPredictThresholds(context, setup)) {
     setup.predictor = context.predictors.GetPredictor(
-        collection_id, setup.model->GetMetric(), setup.GetDecisiveCount(),
+        collection_id, *setup.models.front(), setup.GetDecisiveCount(),
         setup.initial_probe_count);
   }
   co_return setup;

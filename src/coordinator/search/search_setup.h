@@ -46,8 +46,8 @@ struct SearchSetup {
   // The lists of the first round, or with `rule` their typical number. 0 if
   // there is no segment.
   uint32_t initial_probe_count = 0;
-  // Null if the workers route, or if there is no segment.
-  std::shared_ptr<const RoutingModel> model;
+  // By the layout's model index. Empty if the workers route.
+  RoutingModels models;
   bool seeds_thresholds = true;
   // Null unless the first round may use a predicted threshold.
   std::shared_ptr<ThresholdPredictor> predictor;
@@ -57,11 +57,6 @@ struct SearchSetup {
   // Absent without `goal`, or if the search needs all lists anyway.
   std::optional<ProbeRuleSetup> rule;
 };
-
-inline bool IsRoutingShared(const SegmentLayout& layout,
-                            const SearchOptions& options) {
-  return layout.HasOneFingerprint() && !options.force_per_segment_routing;
-}
 
 // Returns the probe count of a search before any widening. If the probe rule
 // decides, returns the typical one.

@@ -139,12 +139,13 @@ void ThresholdPredictor::FitModel() {
 }
 
 std::shared_ptr<ThresholdPredictor> ThresholdPredictorCache::GetPredictor(
-    CollectionId collection_id, Metric metric, uint32_t k,
+    CollectionId collection_id, const RoutingModel& model, uint32_t k,
     uint32_t probe_count) {
-  Entry& entry = entries_[{collection_id, k, probe_count}];
+  Entry& entry =
+      entries_[{collection_id, model.GetFingerprint(), k, probe_count}];
   entry.last_use = ++use_count_;
   if (entry.predictor == nullptr) {
-    entry.predictor = std::make_shared<ThresholdPredictor>(metric);
+    entry.predictor = std::make_shared<ThresholdPredictor>(model.GetMetric());
   }
   if (entries_.size() > kMaxPredictorCount) {
     entries_.erase(std::ranges::min_element(

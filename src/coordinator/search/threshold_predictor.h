@@ -16,6 +16,7 @@
 
 #include "base/types.h"
 #include "kernels/distance.h"
+#include "routing/routing_model.h"
 
 namespace sivf {
 
@@ -83,8 +84,10 @@ class ThresholdPredictorCache {
  public:
   static constexpr size_t kMaxPredictorCount = 64;
 
+  // The positions of its queries must be among the centroids of `model`.
   std::shared_ptr<ThresholdPredictor> GetPredictor(CollectionId collection_id,
-                                                   Metric metric, uint32_t k,
+                                                   const RoutingModel& model,
+                                                   uint32_t k,
                                                    uint32_t probe_count);
 
  private:
@@ -93,7 +96,8 @@ class ThresholdPredictorCache {
     uint64_t last_use = 0;  // The value of `use_count_`.
   };
 
-  std::map<std::tuple<CollectionId, uint32_t, uint32_t>, Entry> entries_;
+  std::map<std::tuple<CollectionId, Fingerprint, uint32_t, uint32_t>, Entry>
+      entries_;
   uint64_t use_count_ = 0;
 };
 

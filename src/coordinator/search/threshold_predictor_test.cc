@@ -93,8 +93,10 @@ TEST(ThresholdPredictorTest, IgnoresDistancesOfZero) {
 
 TEST(ThresholdPredictorCacheTest, EvictsOnlyTheLeastRecentlyUsedPredictor) {
   ThresholdPredictorCache cache;
+  const std::vector<float> centroids = {0, 1};
+  const auto model = RoutingModel::Create(Metric::kL2, {centroids, 1}).value();
   const auto get_predictor = [&](uint32_t k) {
-    return cache.GetPredictor(/*collection_id=*/1, Metric::kL2, k,
+    return cache.GetPredictor(/*collection_id=*/1, *model, k,
                               /*probe_count=*/8);
   };
   const auto frequent = get_predictor(1);
