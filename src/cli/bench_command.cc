@@ -1,4 +1,5 @@
 #include "cli/bench_command.h"
+#include "client/coordinator_discovery.h"
 
 #include <algorithm>
 #include <limits>
@@ -27,6 +28,7 @@ struct BenchArguments {
   ClientOptions client;
   BenchmarkSettings settings;
   std::string mix_name;  // Empty for the default mixes.
+  bool discovers_coordinators = false;
   bool starts_shared_load = false;
   std::string load_job_id;
 };
@@ -170,8 +172,14 @@ absl::Status RunBench(const BenchArguments& arguments) {
     return LoadShare(arguments.client.endpoints, settings,
                      arguments.load_job_id);
   }
+  ClusterEndpoints endpoints = arguments.client.endpoints;
+  if (arguments.discovers_coordinators) {
+    SIVF_ASSIGN_OR_RETURN(endpoints, DiscoverCoordinators(endpoints));
+    settings.report_step(
+        absl::StrFormat("discovered %d coordinators", endpoints.urls.size()));
+  }
   SIVF_ASSIGN_OR_RETURN(const std::vector<MixResult> results,
-                        RunBenchmark(arguments.client.endpoints, settings));
+                        RunBenchmark(endpoints, settings));
   absl::PrintF("%s", arguments.client.prints_json
                          ? FormatReportAsJson(results)
                          : FormatReportAsText(results));
@@ -190,6 +198,11 @@ void AddBenchCommand(CLI::App& app) {
   CLI::App& command = *app.add_subcommand(
       "bench", "Load a synthetic dataset, then measure and check searches");
   AddClientOptions(command, arguments->client);
+  // Off by default, since advertised addresses may be unreachable behind a
+  // proxy. It keeps searches off pure workers; see journal/coordinator-role.md.
+  command.add_flag("--discover-coordinators", arguments->discovers_coordinators,
+                   "Send the load to the nodes with the coordinator role, and "
+                   "use the given endpoints only to find them");
   AddCollectionOptions(command, arguments->settings);
   AddLoadOptions(command, *arguments);
   AddGeneratorOptions(command, arguments->settings.generator);

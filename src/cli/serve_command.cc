@@ -22,7 +22,7 @@ struct ServeOptions {
                        .rpc_address = "127.0.0.1:7401",
                        .thread_count = GetAvailableCoreCount()};
   NodeId node_id;
-  std::set<std::string> roles = {"worker", "log", "controller"};
+  std::set<std::string> roles = {"coordinator", "worker", "log", "controller"};
   InstructionSet instruction_set = GetInstructionSet();
 };
 
@@ -76,8 +76,8 @@ void AddPlacementOptions(CLI::App& command, ServeOptions& options) {
                      "default the advertised host");
   command
       .add_option("--roles", options.roles,
-                  "What the cluster may assign to this node; every node is a "
-                  "coordinator")
+                  "What the cluster may assign to this node. Clients discover "
+                  "the coordinators, but every node answers the API")
       ->delimiter(',')
       ->check(CLI::IsMember({"coordinator", "worker", "log", "controller"}));
 }
@@ -152,6 +152,7 @@ absl::Status RunServeCommand(ServeOptions& options) {
   SIVF_RETURN_IF_ERROR(ValidateUtf8("--http-address", server.http_address));
   SIVF_RETURN_IF_ERROR(ValidateUtf8("--rpc-address", server.rpc_address));
   registration.set_node_id(options.node_id);
+  registration.set_is_coordinator(options.roles.contains("coordinator"));
   registration.set_is_worker(options.roles.contains("worker"));
   registration.set_is_log_replica(options.roles.contains("log"));
   registration.set_is_controller(options.roles.contains("controller"));

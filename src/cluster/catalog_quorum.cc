@@ -13,8 +13,10 @@
 namespace sivf {
 namespace {
 
-// Three intervals between lease renewals.
-constexpr Duration kMaxRenewalGap = 1500ms;
+// Each node that a confirmation asks reads the whole catalog from the store,
+// and each new node confirms. Among more members, it asks only the voters if
+// they suffice. See journal/etcd-load.md.
+constexpr size_t kMaxAskedMemberCount = 16;
 
 }  // namespace
 
@@ -72,7 +74,8 @@ absl::Status Catalog::CheckLiveNodeCount() const {
 
 Task<absl::Status> Catalog::WaitForLiveNodes(MonotonicTime deadline) {
   // Running nodes have a lease again within this time after the store returns.
-  deadline = std::min(deadline, loop_.GetTime() + kMaxRenewalGap);
+  deadline = std::min(
+      deadline, loop_.GetTime() + kDefaultStoreIntervals.GetMaxRenewalGap());
   while (!CheckLiveNodeCount().ok()) {
     if (!co_await changed_.WaitUntil(deadline)) break;
   }
@@ -198,7 +201,8 @@ void Catalog::ExpireCompletenessAfterRenewalGap() {
   // The clock of a suspended machine shows no gap.
   const uint64_t count = context_.store.GetLostConnectionCount();
   if (std::exchange(lost_connection_count_, count) != count ||
-      loop_.GetTime() > gap_start_time_ + kMaxRenewalGap) {
+      loop_.GetTime() >
+          gap_start_time_ + mirror_.GetIntervals().GetMaxRenewalGap()) {
     ExpireCompleteness();
   }
 }
@@ -329,9 +333,18 @@ Task<> Catalog::AttemptConfirmation() {
   const bool has_live_majority =
       HasLiveMajority() ||
       live_count >= GetMajoritySize(quorums.back().node_ids);
+  std::vector<NodeId> asked_ids = quorums.back().node_ids;
+  if (asked_ids.size() > kMaxAskedMemberCount && !is_store_emptied_ &&
+      HasLiveReadQuorum()) {
+    NodeIdSet voter_ids;
+    for (const auto& ids : ListVoterGroups(view_, copy_.GetVoters())) {
+      voter_ids.insert(ids.begin(), ids.end());
+    }
+    asked_ids.assign(voter_ids.begin(), voter_ids.end());
+  }
   NodeIdSet confirmed_ids = co_await SynchronizeNodes(
-      quorums.back().node_ids, proto::CatalogSyncRequest(), quorums,
-      NodeIdSet(), MonotonicTime::max());
+      std::move(asked_ids), proto::CatalogSyncRequest(), quorums, NodeIdSet(),
+      MonotonicTime::max());
   (co_await Refresh(MonotonicTime::max())).IgnoreError();
   if (is_store_emptied_) {
     // The view may have an earlier directory of a node that has not registered.
@@ -353,7 +366,7 @@ Task<> Catalog::AttemptConfirmation() {
       (unsatisfied == nullptr ||
        (have_all_live_confirmed && !is_store_emptied_ &&
         live_majority_time_ >
-            observation_start_time_ + kMaxAbandonedLeaseDuration))) {
+            observation_start_time_ + view_.GetMaxAbandonedLeaseDuration()))) {
     completeness_ = absl::OkStatus();
     confirmed_loss_count_ = loss_count;
     is_store_emptied_ = false;

@@ -1,5 +1,6 @@
 #include "cluster/cluster_directory.h"
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <utility>
@@ -18,9 +19,8 @@
 namespace sivf {
 namespace {
 
-// Survives five missed renewals, such as during an election in the store.
-constexpr Duration kLeaseTimeToLive = 3s;
-constexpr Duration kLeaseRenewalInterval = 500ms;
+// How often a node without a lease or a view checks the cause.
+constexpr Duration kCheckInterval = 500ms;
 
 // Responds with the registration that the recipient knows for the node of the
 // request, or an empty one.
@@ -38,7 +38,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
         claim_(std::move(registration), loop_.GenerateRandomBits()),
         registration_(claim_.GetRegistration()),
         state_changed_(loop_),
-        mirror_(loop_, store_),
+        mirror_(loop_, store_, GetStoreIntervals(registration_)),
         catalog_(context, mirror_,
                  std::bind_front(&StoreBackedDirectory::ClaimNodeId, this),
                  std::bind_front(&StoreBackedDirectory::HandleView, this)) {
@@ -69,7 +69,8 @@ class StoreBackedDirectory final : public ClusterDirectory {
 
   bool IsStoreAvailable() const override {
     return lease_id_ != 0 &&
-           loop_.GetTime() < renewal_time_ + (3 * kLeaseRenewalInterval);
+           loop_.GetTime() <
+               renewal_time_ + mirror_.GetIntervals().GetMaxRenewalGap();
   }
 
   void Subscribe(std::function<void()> callback) override {
@@ -95,6 +96,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
     claim_.SupersedeGeneration(catalog_.GetLostGeneration());
     const NodeId& node_id = registration_.node_id();
     if (!claim_.IsClaimed()) {
+      max_abandoned_lease_duration_ = stored.GetMaxAbandonedLeaseDuration();
       release_status_ = CheckReleases(stored, node_id);
       if (!release_status_.ok()) return Catalog::ClaimState::kRefused;
     }
@@ -128,22 +130,23 @@ class StoreBackedDirectory final : public ClusterDirectory {
   }
 
   // Stops this process if the lease of another one outlasts
-  // kMaxAbandonedLeaseDuration, with the store available throughout.
+  // `max_abandoned_lease_duration_`, with the store available throughout.
   Task<> StopIfRefused() {
     MonotonicTime refusal_time = MonotonicTime::max();
     while (true) {
-      co_await SleepFor(loop_, kLeaseRenewalInterval);
+      co_await SleepFor(loop_, kCheckInterval);
       if (claim_.IsClaimed()) co_return;
       const MonotonicTime now = loop_.GetTime();
       // The mirror has no revision before the catalog starts it.
       if (mirror_.GetRevision() == 0 ||
-          !(co_await mirror_.Refresh(now + 2 * kLeaseRenewalInterval)).ok()) {
+          !(co_await mirror_.Refresh(now + 2 * kCheckInterval)).ok()) {
         refusal_time = MonotonicTime::max();
       } else if (now >= refusal_time && !claim_.IsClaimed()) {
         co_return StopOnError(release_status_.ok() ? claim_.MakeRefusal()
                                                    : release_status_);
       } else {
-        refusal_time = std::min(refusal_time, now + kMaxAbandonedLeaseDuration);
+        refusal_time =
+            std::min(refusal_time, now + max_abandoned_lease_duration_);
       }
     }
   }
@@ -160,9 +163,10 @@ class StoreBackedDirectory final : public ClusterDirectory {
   // other nodes can tell it.
   Task<> AskMembersForSuccessor() {
     while (true) {
-      co_await SleepFor(loop_, kLeaseRenewalInterval);
+      co_await SleepFor(loop_, kCheckInterval);
       if (!claim_.WasStored() || view_ == nullptr ||
-          loop_.GetTime() < renewal_time_ + kLeaseTimeToLive) {
+          loop_.GetTime() <
+              renewal_time_ + mirror_.GetIntervals().lease_time_to_live) {
         continue;
       }
       const auto member =
@@ -188,7 +192,8 @@ class StoreBackedDirectory final : public ClusterDirectory {
   Task<> MaintainLease() {
     while (true) {
       const absl::StatusOr<KeyValueStore::LeaseId> lease_id =
-          co_await store_.GrantLease(kLeaseTimeToLive, GetStoreDeadline());
+          co_await store_.GrantLease(mirror_.GetIntervals().lease_time_to_live,
+                                     GetStoreDeadline());
       if (!lease_id.ok()) {
         co_await SleepFor(loop_, kStoreRetryDelay);
         continue;
@@ -199,11 +204,12 @@ class StoreBackedDirectory final : public ClusterDirectory {
       while (!absl::IsNotFound(status)) {
         catalog_.HandleLeaseRenewal(status);
         if (status.ok()) renewal_time_ = loop_.GetTime();
-        co_await SleepFor(
-            loop_, status.ok() ? kLeaseRenewalInterval : kStoreRetryDelay);
+        co_await SleepFor(loop_, status.ok()
+                                     ? mirror_.GetIntervals().lease_renewal
+                                     : kStoreRetryDelay);
         // A node with a stale view must be neither live nor the controller.
         while (view_ != nullptr && !catalog_.CheckAdmission().ok()) {
-          co_await SleepFor(loop_, kLeaseRenewalInterval);
+          co_await SleepFor(loop_, kCheckInterval);
         }
         status = co_await store_.RenewLease(lease_id_, GetStoreDeadline());
       }
@@ -269,6 +275,9 @@ class StoreBackedDirectory final : public ClusterDirectory {
   RegistrationClaim claim_;
   const proto::NodeRegistration& registration_;  // That of `claim_`.
   absl::Status release_status_;  // The last result of CheckReleases.
+  // As of the last read before the claim.
+  Duration max_abandoned_lease_duration_ =
+      kDefaultStoreIntervals.GetMaxAbandonedLeaseDuration();
   bool is_stopped_ = false;
   std::deque<std::function<void()>> subscribers_;
 
@@ -295,6 +304,16 @@ const proto::CatalogEntry* ClusterView::FindCollection(
 bool ClusterView::IsLive(const NodeId& node_id) const {
   const auto member = members.find(node_id);
   return member != members.end() && member->second.is_live;
+}
+
+Duration ClusterView::GetMaxAbandonedLeaseDuration() const {
+  Duration duration = kDefaultStoreIntervals.GetMaxAbandonedLeaseDuration();
+  for (const auto& [node_id, member] : members) {
+    duration = std::max(
+        duration,
+        GetStoreIntervals(member.registration).GetMaxAbandonedLeaseDuration());
+  }
+  return duration;
 }
 
 std::unique_ptr<ClusterDirectory> ClusterDirectory::Start(

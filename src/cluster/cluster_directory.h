@@ -47,6 +47,9 @@ struct ClusterView {
 
   bool IsLive(const NodeId& node_id) const;
 
+  // Returns the greatest value of any member's StoreIntervals.
+  Duration GetMaxAbandonedLeaseDuration() const;
+
   std::map<NodeId, Member> members;  // Every node that has ever registered.
   std::map<CollectionId, proto::CatalogEntry> collections;  // Not dropped.
   // Only this permits deleting a collection's data; its absence above does not.

@@ -19,6 +19,10 @@ constexpr Duration kMinPollInterval = 250ms;
 // All nodes of a cluster poll at once, and each read returns keys of all.
 constexpr Duration kPollIntervalPerKey = 5ms;
 
+// Earlier releases give every node the default lease.
+constexpr Duration kMaxAbandonedLeaseDuration =
+    kDefaultStoreIntervals.GetMaxAbandonedLeaseDuration();
+
 }  // namespace
 
 absl::Status CheckReleases(const ClusterView& stored, const NodeId& node_id) {

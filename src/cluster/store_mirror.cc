@@ -9,11 +9,6 @@
 namespace sivf {
 namespace {
 
-// A watch on a paused member of the store is silent, so it is replaced often.
-constexpr Duration kWatchTimeout = 1s;
-// Every node watches each change, so in a large cluster it waits between two
-// watches, and the next one yields the changes of that time together.
-constexpr Duration kWatchIntervalPerNode = 1ms;
 // Only a read reveals a regression of the store. It costs the store time
 // proportional to the node count and the key count, so the interval grows with
 // both.
@@ -36,8 +31,12 @@ KeyValueStore::Range ApplyChanges(KeyValueStore::Range range,
 
 }  // namespace
 
-StoreMirror::StoreMirror(EventLoop& loop, KeyValueStore& store)
-    : loop_(loop), store_(store), read_completed_(loop) {}
+StoreMirror::StoreMirror(EventLoop& loop, KeyValueStore& store,
+                         StoreIntervals intervals)
+    : loop_(loop),
+      store_(store),
+      intervals_(intervals),
+      read_completed_(loop) {}
 
 void StoreMirror::Start(std::function<void()> on_change) {
   on_change_ = std::move(on_change);
@@ -162,8 +161,9 @@ Task<> StoreMirror::FollowStore() {
     while (!absl::IsOutOfRange(status) && loop_.GetTime() < next_read_time) {
       status = co_await ApplyNextChanges();
       if (absl::IsDeadlineExceeded(status)) continue;
-      co_await SleepFor(loop_, (kWatchIntervalPerNode * GetNodeCount()) +
-                                   (status.ok() ? 0ms : kStoreRetryDelay));
+      co_await SleepFor(loop_,
+                        (intervals_.watch_delay_per_node * GetNodeCount()) +
+                            (status.ok() ? 0ms : kStoreRetryDelay));
     }
   }
 }
@@ -173,7 +173,7 @@ Task<absl::Status> StoreMirror::ApplyNextChanges() {
   SIVF_CO_ASSIGN_OR_RETURN(
       KeyValueStore::Changes changes,
       co_await store_.WatchPrefix(std::string(kClusterKeyPrefix), revision,
-                                  loop_.GetTime() + kWatchTimeout));
+                                  loop_.GetTime() + intervals_.watch_timeout));
   // The result of a read in progress may be older than `changes`.
   if (is_reading_) co_await read_completed_.WaitUntil(GetStoreDeadline());
   if (!is_reading_ && range_.revision == revision) {

@@ -7,14 +7,12 @@
 
 #include "base/async.h"
 #include "cluster/key_value_store.h"
+#include "cluster/store_intervals.h"
 
 namespace sivf {
 
 inline constexpr Duration kStoreTimeout = 2s;
 inline constexpr Duration kStoreRetryDelay = 50ms;
-// A lease that lasts this long is being renewed: an election in the store
-// extends an abandoned one to little more than twice its time to live.
-inline constexpr Duration kMaxAbandonedLeaseDuration = 8s;
 
 // A copy of the store's keys with kClusterKeyPrefix, which a watch and periodic
 // reads keep current. Use it on the node's event loop.
@@ -30,7 +28,9 @@ class StoreMirror {
     bool is_deletion = false;  // Ignores all fields but `key`.
   };
 
-  StoreMirror(EventLoop& loop, KeyValueStore& store);
+  StoreMirror(EventLoop& loop, KeyValueStore& store, StoreIntervals intervals);
+
+  const StoreIntervals& GetIntervals() const { return intervals_; }
 
   // Follows the store, and calls `on_change` after the first read and after
   // each change of the entries. Call it once.
@@ -68,6 +68,7 @@ class StoreMirror {
 
   EventLoop& loop_;
   KeyValueStore& store_;
+  const StoreIntervals intervals_;
   std::function<void()> on_change_;
   KeyValueStore::Range range_;  // The last read, and later changes.
 

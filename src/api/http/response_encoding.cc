@@ -243,7 +243,8 @@ std::string GetStateName(proto::NodeIntent::State state) {
 
 json::object ConvertNode(const NodeDescription& node) {
   const proto::NodeRegistration& registration = node.registration;
-  json::array roles = {"coordinator"};
+  json::array roles;
+  if (registration.is_coordinator()) roles.emplace_back("coordinator");
   if (registration.is_worker()) roles.emplace_back("worker");
   if (registration.is_log_replica()) roles.emplace_back("log");
   if (registration.is_controller()) roles.emplace_back("controller");

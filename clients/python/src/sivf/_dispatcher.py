@@ -11,6 +11,7 @@ import os
 import random
 import ssl
 import time
+from collections import defaultdict
 from collections.abc import Callable, Generator, Iterator, Sequence
 from dataclasses import dataclass, field
 from http import HTTPStatus
@@ -49,6 +50,9 @@ MIN_EXCLUSION_S = 1.0
 MAX_EXCLUSION_S = 120.0
 MIN_BACKOFF_S = 0.05
 MAX_BACKOFF_S = 2.0
+DISCOVERY_INTERVAL_S = 60.0
+DISCOVERY_RETRY_INTERVAL_S = 5.0
+DISCOVERY_TIMEOUT_S = 2.0
 # Ends the server's messages about an expired session or one of a dropped collection.
 INVALID_SESSION_SUFFIX = "open a new session"
 # Besides 5xx, a response with one of these is retried if its body is not one of sivf.
@@ -110,6 +114,7 @@ class Dispatcher:
         ca_file: str | Path | None = None,
         retry_timeout_s: float = DEFAULT_RETRY_TIMEOUT_S,
         insecure: bool = False,
+        discover_coordinators: bool = False,
     ) -> None:
         urls = endpoints.split(",") if isinstance(endpoints, str) else endpoints
         self.endpoints = list(dict.fromkeys(map(_normalize_endpoint, urls)))
@@ -118,11 +123,15 @@ class Dispatcher:
         uses_tls = any(endpoint.startswith("https:") for endpoint in self.endpoints)
         self.ssl_context = _create_ssl_context(ca_file) if uses_tls else None
         self._headers = _create_authorization_headers(api_key)
-        if self._headers and not insecure:
+        self._forbids_cleartext = bool(self._headers) and not insecure
+        if self._forbids_cleartext:
             _check_no_cleartext_endpoint(self.endpoints)
         self._retry_timeout_s = retry_timeout_s
         self._request_counter = itertools.count(random.SystemRandom().randrange(len(urls)))
-        self._exclusion_end_times = dict.fromkeys(self.endpoints, 0.0)
+        self._exclusion_end_times = defaultdict[str, float](float)
+        self._given_endpoints = self.endpoints
+        self._coordinators: set[str] = set()
+        self._discovery_time = 0.0 if discover_coordinators else math.inf
         # The end of the latest successful attempt that outlasted its timeout by making progress.
         self._slow_success_time = -math.inf
 
@@ -139,6 +148,8 @@ class Dispatcher:
 
         Returns None instead if `is_obsolete` is true before an attempt.
         """
+        if time.monotonic() >= self._discovery_time:
+            yield from self._discover_coordinators()
         headers = {**self._headers, "Content-Type": content_type}
         if body is not None:
             headers["Content-Length"] = str(len(body))
@@ -167,7 +178,7 @@ class Dispatcher:
                 return result
             if _is_certificate_error(outcome):
                 untrusted_endpoints.add(endpoint)
-                if len(untrusted_endpoints) == len(self.endpoints):
+                if untrusted_endpoints.issuperset(self.endpoints):
                     result = UnauthenticatedError(str(result))
             else:
                 outcome_unknown |= _may_be_applied(outcome, result)
@@ -184,12 +195,42 @@ class Dispatcher:
             # Another node is tried at once, unless this one reports overload.
             min_delay_s = _get_overload_delay_s(outcome)
             delay_s = 0.0
-            if min_delay_s > 0 or len(errors) == len(self.endpoints):
+            if min_delay_s > 0 or errors.keys() >= set(self.endpoints):
                 delay_s = min(min_delay_s + random.uniform(0.5, 1) * backoff_s, deadline - now)
                 backoff_s = min(2 * backoff_s, MAX_BACKOFF_S)
             endpoint = self._select_endpoint(errors)
         result.outcome_unknown = outcome_unknown
         raise result
+
+    def _discover_coordinators(self) -> Operation[None]:
+        """Makes one attempt. The given endpoints remain as a fallback."""
+        self._discovery_time = time.monotonic() + DISCOVERY_RETRY_INTERVAL_S
+        endpoint = self._select_endpoint({})
+        attempt = Attempt(
+            0.0, "GET", endpoint, "/v1/cluster", self._headers, None, DISCOVERY_TIMEOUT_S
+        )
+        while isinstance(outcome := (yield attempt), Postponed):
+            pass
+        cluster = _decode_outcome(endpoint, outcome)
+        if isinstance(cluster, SivfError):
+            self._exclusion_end_times[endpoint] = time.monotonic() + MIN_EXCLUSION_S
+            return
+        coordinators = [
+            node["endpoint"]
+            for node in cluster["nodes"]
+            if node["live"] and node["state"] == "active" and "coordinator" in node["roles"]
+            if self._may_use_endpoint(node["endpoint"])
+        ]
+        self._coordinators = set(coordinators)
+        self.endpoints = list(dict.fromkeys([*self._given_endpoints, *coordinators]))
+        self._discovery_time = time.monotonic() + DISCOVERY_INTERVAL_S
+
+    def _may_use_endpoint(self, endpoint: str) -> bool:
+        """A discovered endpoint must protect the requests as well as a given one does."""
+        scheme = urlsplit(endpoint).scheme
+        return any(urlsplit(url).scheme == scheme for url in self._given_endpoints) and not (
+            self._forbids_cleartext and _is_cleartext_endpoint(endpoint)
+        )
 
     def _extend_deadline(self, deadline: float, errors: dict[str, SivfError]) -> float:
         """On a link that this client saturates, TCP starves some connections until others end."""
@@ -198,11 +239,14 @@ class Dispatcher:
         return deadline
 
     def _select_endpoint(self, errors: dict[str, SivfError]) -> str:
-        """Prefers the endpoints that have not failed this request, then those not excluded."""
+        """Prefers the endpoints that have not failed this request, then those not excluded,
+        then the discovered coordinators.
+        """
         now = time.monotonic()
         end_times = self._exclusion_end_times
         candidates = [url for url in self.endpoints if url not in errors] or self.endpoints
         if included := [url for url in candidates if end_times[url] <= now]:
+            included = [url for url in included if url in self._coordinators] or included
             return included[next(self._request_counter) % len(included)]
         return min(candidates, key=end_times.__getitem__)
 
@@ -231,12 +275,17 @@ def _create_authorization_headers(api_key: str | None) -> dict[str, str]:
 
 
 def _check_no_cleartext_endpoint(endpoints: Sequence[str]) -> None:
-    for url in map(urlsplit, endpoints):
-        if url.scheme == "http" and not _is_loopback_host(url.hostname or ""):
+    for endpoint in endpoints:
+        if _is_cleartext_endpoint(endpoint):
             raise InvalidArgumentError(
-                f"the endpoint {url.geturl()} would receive the API key in cleartext; use https://,"
+                f"the endpoint {endpoint} would receive the API key in cleartext; use https://,"
                 " or allow it with insecure=True (sivf-import: --insecure)"
             )
+
+
+def _is_cleartext_endpoint(endpoint: str) -> bool:
+    url = urlsplit(endpoint)
+    return url.scheme == "http" and not _is_loopback_host(url.hostname or "")
 
 
 def _is_loopback_host(host: str) -> bool:

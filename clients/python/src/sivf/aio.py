@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import math
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from contextvars import ContextVar
 from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack, cast
@@ -152,8 +153,11 @@ class _ConnectionPool:
     """Each endpoint has its own slots, so that a silent node delays no request to another."""
 
     def __init__(self, dispatcher: Dispatcher) -> None:
-        slot_count = math.ceil(MAX_CONCURRENT_REQUESTS / len(dispatcher.endpoints))
-        self.slots = {endpoint: asyncio.Semaphore(slot_count) for endpoint in dispatcher.endpoints}
+        self.slots = defaultdict[str, asyncio.Semaphore](
+            lambda: asyncio.Semaphore(
+                math.ceil(MAX_CONCURRENT_REQUESTS / len(dispatcher.endpoints))
+            )
+        )
         connector = _Connector(
             limit=0, ssl=dispatcher.ssl_context or True, keepalive_timeout=MAX_IDLE_DURATION_S
         )

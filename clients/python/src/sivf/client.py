@@ -35,7 +35,7 @@ class Transport:
 
     def __init__(self, dispatcher: Dispatcher) -> None:
         self.dispatcher = dispatcher
-        self._create_pools()
+        self._reset_pools()
 
     def run(self, operation: Operation[T]) -> T:
         try:
@@ -47,35 +47,36 @@ class Transport:
 
     def close(self) -> None:
         pools = self._pools
-        self._create_pools()
-        for pool in pools.values():
+        self._reset_pools()
+        for pool in list(pools.values()):
             pool.close()
 
-    def _create_pools(self) -> None:
-        tls_options = {"ssl_context": self.dispatcher.ssl_context}
-        pools = {
-            endpoint: urllib3.connection_from_url(
-                endpoint,
-                maxsize=MAX_IDLE_CONNECTIONS_PER_NODE,
-                **(tls_options if endpoint.startswith("https:") else {}),
-            )
-            for endpoint in self.dispatcher.endpoints
-        }
-        for pool in pools.values():
-            pool.ConnectionCls = TlsConnection if pool.scheme == "https" else PlainConnection
-        self._pools = pools
+    def _reset_pools(self) -> None:
+        self._pools: dict[str, urllib3.HTTPConnectionPool] = {}
         self._process_identity = get_process_identity()
+
+    def _get_pool(self, endpoint: str) -> urllib3.HTTPConnectionPool:
+        if (pool := self._pools.get(endpoint)) is not None:
+            return pool
+        uses_tls = endpoint.startswith("https:")
+        pool = urllib3.connection_from_url(
+            endpoint,
+            maxsize=MAX_IDLE_CONNECTIONS_PER_NODE,
+            **({"ssl_context": self.dispatcher.ssl_context} if uses_tls else {}),
+        )
+        pool.ConnectionCls = TlsConnection if uses_tls else PlainConnection
+        return self._pools.setdefault(endpoint, pool)
 
     def _send(self, attempt: Attempt) -> Outcome:
         # On an inherited connection, a forked process could read its parent's response.
         if self._process_identity != get_process_identity():
-            self._create_pools()
+            self._reset_pools()
         if attempt.delay_s > 0:
             time.sleep(attempt.delay_s)
         # urllib3 also applies the connect timeout to a stall in sending the body.
         connect_timeout_s = CONNECT_TIMEOUT_S + attempt.transfer_timeout_s
         try:
-            response = self._pools[attempt.endpoint].urlopen(
+            response = self._get_pool(attempt.endpoint).urlopen(
                 attempt.method,
                 urlsplit(attempt.endpoint).path + attempt.path,
                 cast(Iterable[bytes], attempt.split_body()) if attempt.is_large else attempt.body,

@@ -38,6 +38,10 @@ class ClientOptions(TypedDict, total=False):
     ca_file: str | Path | None  # Default: $SIVF_CA_FILE, or else the system's authorities.
     retry_timeout_s: float  # Counts from a request's first failure; 0 disables retries.
     insecure: bool  # Allows sending the API key to an http:// endpoint that is not loopback.
+    # Prefers the nodes with the coordinator role, which keeps searches off pure workers. Off by
+    # default, since their advertised addresses may be unreachable behind a proxy; see
+    # journal/coordinator-role.md.
+    discover_coordinators: bool
 
 
 class MutableSettings(TypedDict, total=False):

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "base/status.h"
+#include "rpc/endpoint.h"
+
+namespace sivf {
+
+// Asks one of `seeds` for the live, active nodes with the coordinator role, and
+// returns their advertised endpoints with the same credentials. Returns
+// FailedPrecondition if there is none. Blocks.
+absl::StatusOr<ClusterEndpoints> DiscoverCoordinators(ClusterEndpoints seeds);
+
+}  // namespace sivf

@@ -1,0 +1,43 @@
+// How often a node calls the store. See journal/etcd-load.md.
+
+#pragma once
+
+#include "base/types.h"
+#include "sivf/cluster.pb.h"
+
+namespace sivf {
+
+struct StoreIntervals {
+  // A lease that lasts this long is being renewed: an election in the store
+  // extends an abandoned one to little more than twice its time to live.
+  constexpr Duration GetMaxAbandonedLeaseDuration() const {
+    return (2 * lease_time_to_live) + 2s;
+  }
+
+  // After this time without a renewal, the store counts as unobserved.
+  constexpr Duration GetMaxRenewalGap() const { return 3 * lease_renewal; }
+
+  // Survives five missed renewals, such as during an election in the store.
+  Duration lease_time_to_live;
+  Duration lease_renewal;
+  // A watch on a paused member of the store is silent, so it is replaced.
+  Duration watch_timeout;
+  // Every node watches each change, so in a large cluster it waits between two
+  // watches, and the next one yields the changes of that time together.
+  Duration watch_delay_per_node;
+};
+
+inline constexpr StoreIntervals kDefaultStoreIntervals{3s, 500ms, 1s, 1ms};
+
+// Pure workers are most of a large cluster. No election waits for their leases,
+// and the controller's pings notice their failures.
+inline constexpr StoreIntervals kPureWorkerStoreIntervals{12s, 2s, 8s, 4ms};
+
+inline const StoreIntervals& GetStoreIntervals(
+    const proto::NodeRegistration& node) {
+  const bool is_pure_worker = node.is_worker() && !node.is_coordinator() &&
+                              !node.is_log_replica() && !node.is_controller();
+  return is_pure_worker ? kPureWorkerStoreIntervals : kDefaultStoreIntervals;
+}
+
+}  // namespace sivf
