@@ -14,6 +14,10 @@ namespace {
 // both.
 constexpr Duration kReadIntervalPerNode = 200ms;
 constexpr Duration kReadIntervalPerKey = 10ms;
+// The store still executes a read that has timed out, so immediate retries by
+// many nodes would keep it overloaded.
+constexpr Duration kRetrySpreadPerNode = 25ms;
+constexpr int64_t kMaxUnspreadNodeCount = 16;
 
 KeyValueStore::Range ApplyChanges(KeyValueStore::Range range,
                                   KeyValueStore::Changes changes) {
@@ -118,7 +122,7 @@ Task<> StoreMirror::ReadRanges() {
     }
     last_read_status_ = range.status();
     if (!range.ok()) {
-      co_await SleepFor(loop_, kStoreRetryDelay);
+      co_await SleepFor(loop_, ChooseReadRetryDelay(range.status()));
       continue;
     }
     ApplyRange(*std::move(range));
@@ -126,6 +130,18 @@ Task<> StoreMirror::ReadRanges() {
     read_completed_.NotifyAll();
   }
   is_reading_ = false;
+}
+
+Duration StoreMirror::ChooseReadRetryDelay(const absl::Status& error) const {
+  if (!absl::IsDeadlineExceeded(error)) return kStoreRetryDelay;
+  const int64_t node_count = GetNodeCount();
+  const Duration spread =
+      std::max(intervals_.min_retry_spread,
+               kRetrySpreadPerNode *
+                   (node_count > kMaxUnspreadNodeCount ? node_count : 0));
+  if (spread == Duration::zero()) return kStoreRetryDelay;
+  return kStoreRetryDelay +
+         Duration(loop_.GenerateRandomBits() % spread.count());
 }
 
 void StoreMirror::ApplyRange(KeyValueStore::Range range) {

@@ -61,6 +61,7 @@ class StoreMirror {
 
   // Performs the requested reads one at a time, so that they never go back.
   Task<> ReadRanges();
+  Duration ChooseReadRetryDelay(const absl::Status& error) const;
   void ApplyRange(KeyValueStore::Range range);
   int64_t GetNodeCount() const;
   Task<> FollowStore();
