@@ -9,6 +9,7 @@ import pytest
 
 import sivf
 from sivf._dispatcher import ConnectError, Dispatcher, Response
+from sivf.aio import AsyncClient
 from support.client import Client
 from support.cluster import BINARY, run_sivf
 from support.metrics import scrape_metrics
@@ -55,7 +56,7 @@ def test_clients_send_searches_to_the_discovered_coordinator(cluster_and_gateway
     endpoint = cluster.get_endpoints()[0]
 
     async def search_asynchronously() -> None:
-        async with sivf.AsyncClient(endpoint, discover_coordinators=True) as client:
+        async with AsyncClient(endpoint, discover_coordinators=True) as client:
             await client.get_collection("items").search([0.0], k=1)
 
     with sivf.Client(endpoint, discover_coordinators=True) as client:
