@@ -22,6 +22,14 @@ constexpr EffortLevel kMinToleranceLevel = 14;
 constexpr ScanMargins kMinMargins = {1, 1, 1};
 constexpr ScanMargins kMaxMargins = {1.5, 1.5, 1.5};
 
+// Up to this size, the scan is a small part of a search's cost.
+constexpr uint64_t kMaxWideMarginRowCount = 50'000;
+constexpr ScanMargins kWideMargins = {2, 1.5, 1.5};
+
+// The hits of a central query are the rows that lie toward it from the centers
+// of their lists, which the default bounds of lists do not expect.
+constexpr ScanMargins kCentralMargins = {3, 1.5, 1.5};
+
 // Calibration has no sample of these searches, or only an artificial one, so
 // they get further levels until their class is audited.
 constexpr EffortLevel kAbsentRowHeadroom = 3;
@@ -112,6 +120,16 @@ ScanMargins SelectWiderMargins(const ScanMargins& left,
                                const ScanMargins& right) {
   return {std::max(left.list, right.list), std::max(left.row, right.row),
           std::max(left.refinement, right.refinement)};
+}
+
+ScanMargins GetSafeMargins(QueryType type, uint64_t row_count) {
+  if (type == QueryType::kCentral) return kCentralMargins;
+  return row_count <= kMaxWideMarginRowCount ? kWideMargins : ScanMargins{};
+}
+
+ScanMargins GetReferenceMargins(QueryType type, uint64_t row_count) {
+  constexpr float kFactor = 2;
+  return {kFactor * GetSafeMargins(type, row_count).list, kFactor, kFactor};
 }
 
 size_t FindBucket(double k) {

@@ -49,9 +49,6 @@ Effort GetEffort(EffortLevel level);
 ScanMargins SelectWiderMargins(const ScanMargins& left,
                                const ScanMargins& right);
 
-// Those of the search of all lists with which the levels are compared.
-inline constexpr ScanMargins kReferenceMargins = {2, 2, 2};
-
 // The greatest k of each bucket.
 inline constexpr std::array<uint32_t, 10> kBucketKs = {
     1, 3, 10, 25, 50, 100, 300, 1000, 3000, 10'000};
@@ -68,6 +65,13 @@ enum class QueryType : uint8_t {
   kUnusual,
   kCentral,  // See CentralRegion.
 };
+
+// Returns the margins at which the scan loses almost no hit of a query of
+// `type` in a collection of `row_count` rows.
+ScanMargins GetSafeMargins(QueryType type, uint64_t row_count);
+
+// Returns those of the search of all lists with which the levels are compared.
+ScanMargins GetReferenceMargins(QueryType type, uint64_t row_count);
 
 struct SearchClass {
   static constexpr size_t kCount = kBucketKs.size() * 2 * 3;

@@ -475,11 +475,13 @@ class ProbeRule {
 ScanMargins ProbeGoal::GetMargins(QueryType type) const {
   const SearchClass search_class = GetClass(type);
   const ScanMargins margins = GetEffort(levels.GetLevel(search_class)).margins;
-  // Filters of one class differ too much for the mean of their audits.
+  const ScanMargins safe_margins = GetSafeMargins(type, calibrated_row_count);
+  // Filters of one class differ too much for the mean of their audits. Under
+  // kDot, a few long rows can be most hits, and a sample misses them.
   const bool may_be_narrow =
-      allows_narrow_margins && !has_filter && type != QueryType::kCentral &&
+      safe_margins == ScanMargins{} && !has_filter && metric != Metric::kDot &&
       (levels.trial_level.has_value() || levels.IsAudited(search_class));
-  return may_be_narrow ? margins : SelectWiderMargins(margins, {});
+  return may_be_narrow ? margins : SelectWiderMargins(margins, safe_margins);
 }
 
 void ProbeProgress::MarkScanned(std::span<const uint32_t> ranks) {

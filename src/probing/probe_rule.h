@@ -40,9 +40,9 @@ struct ProbeGoal {
   bool has_filter = false;
   // Whether enough rows to empty a list may have been removed.
   bool may_lack_rows = false;
-  // Whether the calibration has tried margins below their defaults.
-  bool allows_narrow_margins = false;
-  double permitted_miss = 0;  // 1 - target recall.
+  Metric metric = Metric::kL2;
+  uint64_t calibrated_row_count = 0;  // That for which `levels` were fitted.
+  double permitted_miss = 0;          // 1 - target recall.
   EffortLevels levels;
   size_t typical_probe_count = 0;  // 0 if it is unknown.
 };

@@ -64,7 +64,7 @@ struct SearchOptions {
   // Runs on the low-priority threads of all nodes, and is no lasting load.
   bool is_background = false;
   // For measurements of recall: `probe_count` lists only yield a threshold,
-  // under which all lists are then scanned with kReferenceMargins.
+  // under which all lists are then scanned with wide margins.
   bool is_reference = false;
   // For measurements of recall: the most rows that any query holds out, and a
   // replacement for the snapshot's effort levels.

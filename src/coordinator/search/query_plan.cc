@@ -21,7 +21,8 @@ QueryPlan::QueryPlan(const SearchSetup& setup, QueryInput& input,
       query_index_(query_index),
       is_routed_(!setup.options.force_per_segment_routing),
       is_exact_(setup.options.is_exact) {
-  if (setup.goal.has_value()) class_ = setup.ClassifyQuery(input.vector);
+  if (setup.goal.has_value())
+    class_ = setup.goal->GetClass(setup.ClassifyType(input.vector));
   if (setup.rule.has_value()) {
     probing_.emplace(*setup.rule, class_.value_or(SearchClass{}).type);
     step_ = SearchStep::kApplyRule;
@@ -63,9 +64,14 @@ void QueryPlan::ApplyRule() {
 }
 
 ScanMargins QueryPlan::ChooseMargins() const {
-  if (setup_->options.is_reference && !is_ranked_) return kReferenceMargins;
-  if (!setup_->goal.has_value() || !class_.has_value()) return {};
-  return setup_->goal->GetMargins(class_->type);
+  if (setup_->goal.has_value() && class_.has_value()) {
+    return setup_->goal->GetMargins(class_->type);
+  }
+  const QueryType type = setup_->ClassifyType(input_->vector);
+  const uint64_t row_count = setup_->layout.GetRowCount();
+  return setup_->options.is_reference && !is_ranked_
+             ? GetReferenceMargins(type, row_count)
+             : GetSafeMargins(type, row_count);
 }
 
 void QueryPlan::BeginRound(ProbeRange range) {

@@ -180,14 +180,16 @@ void ExpectTranscripts(const std::vector<PlanCase>& cases) {
 TEST(QueryPlanTest, ReferenceScansAllListsWidelyUnderTheFirstThreshold) {
   PlanFixture fixture;
   fixture.options.is_reference = true;
+  const uint64_t row_count = fixture.layout.GetRowCount();
   QueryPlan plan(fixture.setup, fixture.input);
   RouteQuery(fixture, plan);
   EXPECT_EQ(DescribeScan(plan), "lists 0-3 max inf");
-  EXPECT_EQ(plan.GetMargins(), ScanMargins{});
+  EXPECT_EQ(plan.GetMargins(), GetSafeMargins(QueryType::kOrdinary, row_count));
   plan.RecordScan(MakeMatches({{5, 6, 7, 8, 9, 10}}));
   RouteQuery(fixture, plan);
   EXPECT_EQ(DescribeScan(plan), "lists 0-63 max 9");
-  EXPECT_EQ(plan.GetMargins(), kReferenceMargins);
+  EXPECT_EQ(plan.GetMargins(),
+            GetReferenceMargins(QueryType::kOrdinary, row_count));
   plan.RecordScan(MakeMatches({{4, 5, 6, 7, 8}}));
   EXPECT_EQ(plan.GetNextStep(), SearchStep::kMergeTail);
   EXPECT_EQ(plan.GetMatches().candidates.size(), 5);

@@ -14,9 +14,6 @@
 namespace sivf {
 namespace {
 
-// Up to this size, the scan is a small part of a search's cost.
-constexpr uint64_t kMaxDefaultMarginRowCount = 50'000;
-
 // A partial result has no time left for a repetition, and each filter would
 // need its own model. One group's holder finds the threshold itself.
 bool MayPredictThresholds(const SearchContext& context,
@@ -40,13 +37,11 @@ ProbeGoal CreateGoal(const proto::Manifest& manifest,
   if (!options.is_calibration) {
     goal.typical_probe_count = manifest.calibration().probe_count();
   }
-  const uint64_t calibrated_row_count =
-      options.is_calibration ? layout.GetRowCount()
-                             : manifest.calibration().row_count();
-  // Under kDot, a few long rows can be most hits, and a sample misses them.
-  goal.allows_narrow_margins =
-      calibrated_row_count > kMaxDefaultMarginRowCount &&
-      GetMetric(manifest.settings()) != Metric::kDot;
+  goal.metric = GetMetric(manifest.settings());
+  goal.calibrated_row_count = manifest.calibration().row_count();
+  if (options.is_calibration || goal.calibrated_row_count == 0) {
+    goal.calibrated_row_count = layout.GetRowCount();
+  }
   // A calibration tries the levels that would precede any audit.
   goal.levels = options.trial_level.has_value()
                     ? EffortLevels{.trial_level = options.trial_level,
@@ -93,15 +88,15 @@ ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
 
 }  // namespace
 
-SearchClass SearchSetup::ClassifyQuery(std::span<const float> query) const {
+QueryType SearchSetup::ClassifyType(std::span<const float> query) const {
+  if (manifest == nullptr) return QueryType::kOrdinary;
   const proto::Calibration& calibration = manifest->calibration();
   const std::span center(calibration.center().data(),
                          calibration.center_size());
-  return goal.value().GetClass(IsCentral(GetMetric(manifest->settings()),
-                                         center, calibration.central_distance(),
-                                         query)
-                                   ? QueryType::kCentral
-                                   : QueryType::kOrdinary);
+  return IsCentral(GetMetric(manifest->settings()), center,
+                   calibration.central_distance(), query)
+             ? QueryType::kCentral
+             : QueryType::kOrdinary;
 }
 
 uint32_t GetInitialProbeCount(const Snapshot& snapshot,
@@ -128,8 +123,8 @@ Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
   if (manifest.segments().empty()) co_return setup;
   if (options.probe_count == 0) {
     setup.goal = CreateGoal(manifest, setup.layout, options);
-    setup.manifest = &manifest;
   }
+  setup.manifest = &manifest;
   setup.initial_probe_count =
       GetInitialProbeCount(scope.snapshot, setup.layout, options);
   const bool is_routed = !options.force_per_segment_routing;

@@ -37,8 +37,8 @@ struct SearchSetup {
            options.max_held_out_count;
   }
 
-  // Returns the class of a query before any ranking or scan. Requires `goal`.
-  SearchClass ClassifyQuery(std::span<const float> query) const;
+  // Returns the type of a query before any ranking or scan.
+  QueryType ClassifyType(std::span<const float> query) const;
 
   const SegmentLayout& layout;
   const SearchOptions& options;
@@ -53,7 +53,7 @@ struct SearchSetup {
   std::shared_ptr<ThresholdPredictor> predictor;
   // Absent if the request has a probe count, or if there is no segment.
   std::optional<ProbeGoal> goal;
-  const proto::Manifest* manifest = nullptr;  // Present with `goal`.
+  const proto::Manifest* manifest = nullptr;  // Null if there is no segment.
   // Absent without `goal`, or if the search needs all lists anyway.
   std::optional<ProbeRuleSetup> rule;
 };
