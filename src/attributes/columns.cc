@@ -79,14 +79,14 @@ bool AreKeysValid(const AttributeColumn& column) {
 void SplitArrays(AttributeColumn& column) {
   std::vector<std::string_view> elements;
   absl::flat_hash_map<std::string_view, uint32_t> codes_by_key;
-  column.array_begins = {0, 0};
+  std::vector<size_t> array_begins = {0, 0};  // In `elements`, by code.
   for (uint32_t code = 1; code < column.GetCodeEnd(); ++code) {
     for (std::string_view rest = column.GetKey(code);
          const auto key = TakeElementKey(rest);) {
       elements.push_back(*key);
       codes_by_key[*key];
     }
-    column.array_begins.push_back(elements.size());
+    array_begins.push_back(elements.size());
   }
   std::vector<std::string_view> sorted_keys;
   sorted_keys.reserve(codes_by_key.size());
@@ -98,10 +98,20 @@ void SplitArrays(AttributeColumn& column) {
     codes_by_key[key] = key_ends.size();
     key_ends.push_back(keys.append(key).size());
   }
-  column.element_codes.reserve(elements.size());
-  for (const std::string_view key : elements) {
-    column.element_codes.push_back(codes_by_key[key]);
+  std::vector<uint32_t> codes(elements.size());
+  std::ranges::transform(elements, codes.begin(), [&](std::string_view key) {
+    return codes_by_key[key];
+  });
+  // By row, a filter reads the elements sequentially.
+  column.element_begins.reserve(column.codes.size() + 1);
+  column.element_begins.push_back(0);
+  for (const uint32_t code : column.codes) {
+    column.element_codes.insert(column.element_codes.end(),
+                                codes.data() + array_begins[code],
+                                codes.data() + array_begins[code + 1]);
+    column.element_begins.push_back(column.element_codes.size());
   }
+  column.element_codes.shrink_to_fit();
   column.keys.swap(keys);
   column.key_ends.swap(key_ends);
 }
@@ -113,7 +123,7 @@ void VisitCodes(const AttributeColumn& column, Visit visit) {
   for (uint32_t row = 0; row < column.codes.size(); ++row) {
     const uint32_t code = column.codes[row];
     if (is_array) {
-      for (const uint32_t element : column.GetElementCodes(code)) {
+      for (const uint32_t element : column.GetElementCodes(row)) {
         visit(element, row);
       }
     } else if (code != 0) {
@@ -122,9 +132,9 @@ void VisitCodes(const AttributeColumn& column, Visit visit) {
   }
 }
 
-std::string EncodeArrayKey(const AttributeColumn& column, uint32_t array_code) {
+std::string EncodeArrayKey(const AttributeColumn& column, size_t row) {
   std::string key;
-  for (const uint32_t code : column.GetElementCodes(array_code)) {
+  for (const uint32_t code : column.GetElementCodes(row)) {
     AppendElementKey(column.GetKey(code), key);
   }
   return key;
@@ -228,7 +238,7 @@ std::string AttributeColumns::GetRecord(size_t row) const {
     const uint32_t code = column.codes[row];
     if (code == 0) continue;
     if (IsArrayType(column.type)) {
-      AppendAttribute({column.name, column.type, EncodeArrayKey(column, code)},
+      AppendAttribute({column.name, column.type, EncodeArrayKey(column, row)},
                       record);
     } else {
       AppendAttribute({column.name, column.type, column.GetKey(code)}, record);

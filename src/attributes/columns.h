@@ -22,7 +22,7 @@ namespace sivf {
 //
 // An array column is serialized in the same way, with the key of each whole
 // array. In memory, the keys and the inverted index are those of its elements,
-// and `codes` has each row's *array code*, which selects its elements' codes.
+// and `codes` tells only whether a row has the field.
 struct AttributeColumn {
   // Returns 1 more than the greatest code.
   uint32_t GetCodeEnd() const { return key_ends.size(); }
@@ -36,11 +36,11 @@ struct AttributeColumn {
   // Returns the least code whose key is at least `key`, or GetCodeEnd().
   uint32_t FindCode(std::string_view key) const;
 
-  // Returns the codes of an array's elements; none for the array code 0.
-  std::span<const uint32_t> GetElementCodes(uint32_t array_code) const {
+  // Returns the codes of the row's elements. Requires an array type.
+  std::span<const uint32_t> GetElementCodes(size_t row) const {
     return std::span(element_codes)
-        .subspan(array_begins[array_code],
-                 array_begins[array_code + 1] - array_begins[array_code]);
+        .subspan(element_begins[row],
+                 element_begins[row + 1] - element_begins[row]);
   }
 
   // Returns the rows with a code in [begin, end), once per matching element of
@@ -59,10 +59,10 @@ struct AttributeColumn {
   // by (code, row), and where those of each code end.
   std::vector<uint32_t> rows;
   std::vector<uint32_t> row_ends;
-  // Only for an array type: the elements of the distinct arrays, and where
-  // those of each array code begin, followed by their count.
+  // Only for an array type: the elements of all rows, and where those of each
+  // entry of `codes` begin, followed by their count.
   std::vector<uint32_t> element_codes;
-  std::vector<uint32_t> array_begins;
+  std::vector<uint32_t> element_begins;
 };
 
 // Immutable and thread-safe.

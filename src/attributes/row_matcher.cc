@@ -18,6 +18,10 @@ constexpr size_t kMinRowsPerCandidate = 32;
 // With more ranges, one binary search per row is faster than a pass per range.
 constexpr size_t kMaxVectorizedRangeCount = 16;
 
+// With more codes, reading each row's array is faster than a binary search in
+// the rows of each code.
+constexpr size_t kMaxPostingListCount = 8;
+
 // Returns a mask of those of the 64 `codes` that are in [begin, end).
 [[gnu::always_inline]] inline uint64_t FindCodesInRange(const uint32_t* codes,
                                                         uint32_t begin,
@@ -106,6 +110,7 @@ void RowMatcher::BindComparison(const proto::Filter& filter, Clause& clause) {
         column.FindCode(keys.begin()),
         keys.has_end() ? column.FindCode(keys.end()) : column.GetCodeEnd()};
     if (codes.begin >= codes.end) continue;
+    clause.code_count += codes.end - codes.begin;
     clause.max_match_count += column.GetRows(codes.begin, codes.end).size();
     if (!clause.ranges.empty() && clause.ranges.back().end == codes.begin) {
       clause.ranges.back().end = codes.end;
@@ -138,8 +143,12 @@ RowMatcher::MaskBlock RowMatcher::CompareCodes(const Clause& clause,
                                                size_t first_word_index,
                                                const MaskBlock& rows) {
   MaskBlock matches;
-  if (clause.ranges.size() > kMaxVectorizedRangeCount ||
-      (!clause.ranges.empty() && IsArrayType(clause.column->type))) {
+  if (clause.ranges.empty()) return matches;
+  const bool is_array = IsArrayType(clause.column->type);
+  if (is_array && clause.code_count <= kMaxPostingListCount) {
+    return ReadPostings(clause, first_word_index, rows);
+  }
+  if (is_array || clause.ranges.size() > kMaxVectorizedRangeCount) {
     for (size_t i = 0; i < MaskBlock::kWordCount; ++i) {
       if (rows.words[i] == 0) continue;
       matches.words[i] =
@@ -163,6 +172,32 @@ RowMatcher::MaskBlock RowMatcher::CompareCodes(const Clause& clause,
   return matches;
 }
 
+RowMatcher::MaskBlock RowMatcher::ReadPostings(const Clause& clause,
+                                               size_t first_word_index,
+                                               const MaskBlock& rows) {
+  size_t begin_word = first_word_index + MaskBlock::kWordCount;
+  size_t end_word = 0;
+  for (size_t i = 0; i < MaskBlock::kWordCount; ++i) {
+    if (rows.words[i] == 0) continue;
+    begin_word = std::min(begin_word, first_word_index + i);
+    end_word = first_word_index + i + 1;
+  }
+  MaskBlock matches;
+  for (const auto [begin, end] : clause.ranges) {
+    for (uint32_t code = begin; code < end; ++code) {
+      const auto postings = clause.column->GetRows(code, code + 1);
+      for (auto row = std::lower_bound(postings.begin(), postings.end(),
+                                       begin_word * kMaskWordRowCount);
+           row != postings.end() && *row < end_word * kMaskWordRowCount;
+           ++row) {
+        matches.words[(*row / kMaskWordRowCount) - first_word_index] |=
+            uint64_t{1} << (*row % kMaskWordRowCount);
+      }
+    }
+  }
+  return matches & rows;
+}
+
 uint64_t RowMatcher::SearchCodes(const Clause& clause, size_t word_index,
                                  uint64_t rows) {
   const uint32_t* const codes =
@@ -176,9 +211,11 @@ uint64_t RowMatcher::SearchCodes(const Clause& clause, size_t word_index,
   uint64_t matches = 0;
   for (; rows != 0; rows &= rows - 1) {
     const int bit = std::countr_zero(rows);
-    if (is_array ? std::ranges::any_of(
-                       clause.column->GetElementCodes(codes[bit]), is_in_ranges)
-                 : is_in_ranges(codes[bit])) {
+    if (is_array
+            ? std::ranges::any_of(clause.column->GetElementCodes(
+                                      (word_index * kMaskWordRowCount) + bit),
+                                  is_in_ranges)
+            : is_in_ranges(codes[bit])) {
       matches |= uint64_t{1} << bit;
     }
   }

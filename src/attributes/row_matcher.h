@@ -48,6 +48,7 @@ class RowMatcher {
     std::vector<Clause> operand_clauses;
     const AttributeColumn* column = nullptr;
     std::vector<CodeRange> ranges;  // Ascending, disjoint and non-empty.
+    size_t code_count = 0;          // In `ranges`.
     size_t max_match_count = 0;
   };
 
@@ -56,6 +57,9 @@ class RowMatcher {
   static void BindComparison(const proto::Filter& filter, Clause& clause);
   // Returns the bits of `rows` whose code satisfies `clause`.
   static MaskBlock CompareCodes(const Clause& clause, size_t first_word_index,
+                                const MaskBlock& rows);
+  // The same for an array column, from its inverted index.
+  static MaskBlock ReadPostings(const Clause& clause, size_t first_word_index,
                                 const MaskBlock& rows);
   static uint64_t SearchCodes(const Clause& clause, size_t word_index,
                               uint64_t rows);

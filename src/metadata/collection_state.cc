@@ -59,8 +59,13 @@ absl::Status UpdateSettings(const proto::UpdateSettings& update,
   }
   SIVF_RETURN_IF_ERROR(
       ExtendSchema(update.added_attributes(), *settings.mutable_attributes()));
-  if (update.has_alias_target())
+  if (update.has_alias_target()) {
+    if (settings.alias_target().empty() || update.alias_target().empty()) {
+      return absl::InvalidArgumentError(
+          "alias_target cannot turn a collection into an alias or back");
+    }
     settings.set_alias_target(update.alias_target());
+  }
   if (update.has_layout()) settings.set_layout(update.layout());
   if (update.has_target_recall()) {
     SIVF_RETURN_IF_ERROR(

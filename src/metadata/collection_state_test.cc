@@ -508,6 +508,11 @@ TEST_F(CollectionStateTest, PublishedImportFailsEarlierOnesThatLackItsIds) {
   EXPECT_EQ(GetJobState(later_id), proto::Job::RUNNING);
 }
 
+TEST_F(CollectionStateTest, CollectionCannotBecomeAnAlias) {
+  EXPECT_THAT(Apply("update_settings { alias_target: 'other' }"),
+              IsError(StatusCode::kInvalidArgument, "alias_target"));
+}
+
 TEST_F(CollectionStateTest, AliasFenceRejectsOnlyUnappliedEarlierWrites) {
   ASSERT_OK(Apply("open_session {}"));
   const auto delete_row = [&](int sequence_number, int alias_id, int version) {
