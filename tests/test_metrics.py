@@ -66,6 +66,7 @@ def test_metrics_count_requests_stages_and_routing(start_cluster):
         assert metrics.get_sum("sivf_search_stage_duration_seconds_count", stage=stage) >= 1
     assert metrics.get_sum("sivf_search_batch_queries_bucket", le="4") == 1
     assert metrics.get_sum("sivf_search_batch_queries_sum") == 8
+    assert metrics.get_sum("sivf_search_read_rows_total") >= 8
     assert metrics.get_sum("sivf_collection_tail_rows", collection="items") == 2
     assert metrics.get_sum("sivf_collection_segments", collection="items") == 2
     assert metrics.get_sum("sivf_search_routed_queries_total", routing="shared") >= 7

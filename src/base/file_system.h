@@ -34,6 +34,10 @@ class MappedFile {
   // page that is not cached is read by itself when it is first accessed.
   virtual void Prefetch(std::string_view bytes) const = 0;
 
+  // Returns whether accessing `bytes`, a part of GetBytes, needs no disk read.
+  // This takes a system call.
+  virtual bool IsCached(std::string_view bytes) const = 0;
+
   // Reads `bytes`, a part of GetBytes, and keeps them in memory as long as this
   // object exists. Fails beyond RLIMIT_MEMLOCK.
   virtual absl::Status Lock(std::string_view bytes) const = 0;

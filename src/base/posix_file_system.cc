@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/container/inlined_vector.h"
 #include "base/file_system.h"
 #include "base/mapping_guard.h"
 
@@ -58,6 +59,19 @@ class PosixMappedFile final : public MappedFile {
       madvise(static_cast<char*>(address_) + offset,
               std::min(kWindowBytes, end - offset), MADV_WILLNEED);
     }
+  }
+
+  bool IsCached(std::string_view bytes) const override {
+    const size_t page_size = getpagesize();
+    const size_t begin = bytes.data() - GetBytes().data();
+    const size_t offset = begin - (begin % page_size);
+    const size_t byte_count = begin + bytes.size() - offset;
+    absl::InlinedVector<unsigned char, 8> states((byte_count + page_size - 1) /
+                                                 page_size);
+    return mincore(static_cast<char*>(address_) + offset, byte_count,
+                   states.data()) == 0 &&
+           std::ranges::all_of(
+               states, [](unsigned char state) { return (state & 1) != 0; });
   }
 
   absl::Status Lock(std::string_view bytes) const override {

@@ -5,11 +5,15 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <ctime>
+#include <system_error>
 #include <utility>
 
 namespace sivf {
 namespace {
+
+thread_local ThreadPool* current_pool = nullptr;
 
 void LowerThreadPriority(int niceness) {
   // A batch thread does not preempt the thread that wakes it.
@@ -20,16 +24,45 @@ void LowerThreadPriority(int niceness) {
 
 }  // namespace
 
-ThreadPool::ThreadPool(const std::string& name, size_t thread_count,
-                       int niceness)
-    : thread_count_(thread_count) {
-  for (size_t i = 0; i < thread_count; ++i) {
-    threads_.emplace_back([this, name, niceness] {
-      pthread_setname_np(pthread_self(), name.c_str());
-      if (niceness != 0) LowerThreadPriority(niceness);
-      RunClosures();
-    });
+ThreadPool::BlockingScope::BlockingScope() {
+  if (current_pool == nullptr) return;
+  ThreadPool& pool = *current_pool;
+  const std::lock_guard lock(pool.mutex_);
+  --pool.running_count_;
+  ++pool.blocked_count_;
+  if (!pool.is_stopping_ &&
+      pool.threads_.size() < std::min(pool.thread_count_ + pool.blocked_count_,
+                                      pool.thread_count_ * kMaxThreadFactor)) {
+    try {
+      pool.StartThread();
+    } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
+      // At the limit of processes, only throughput is lost.
+    }
   }
+  if (!pool.queue_.empty()) pool.queue_changed_.notify_one();
+}
+
+ThreadPool::BlockingScope::~BlockingScope() {
+  if (current_pool == nullptr) return;
+  // The concurrency may now be exceeded until a closure returns.
+  const std::lock_guard lock(current_pool->mutex_);
+  --current_pool->blocked_count_;
+  ++current_pool->running_count_;
+}
+
+ThreadPool::ThreadPool(std::string name, size_t thread_count, int niceness)
+    : name_(std::move(name)), thread_count_(thread_count), niceness_(niceness) {
+  const std::lock_guard lock(mutex_);
+  for (size_t i = 0; i < thread_count; ++i) StartThread();
+}
+
+void ThreadPool::StartThread() {
+  threads_.emplace_back([this] {
+    pthread_setname_np(pthread_self(), name_.c_str());
+    if (niceness_ != 0) LowerThreadPriority(niceness_);
+    current_pool = this;
+    RunClosures();
+  });
 }
 
 ThreadPool::~ThreadPool() {
@@ -57,16 +90,23 @@ void ThreadPool::Submit(Closure closure) {
 }
 
 void ThreadPool::RunClosures() {
+  std::unique_lock lock(mutex_);
   while (true) {
-    std::unique_lock lock(mutex_);
-    queue_changed_.wait(lock,
-                        [this] { return is_stopping_ || !queue_.empty(); });
-    if (queue_.empty()) return;
+    queue_changed_.wait(lock, [this] {
+      return queue_.empty() ? is_stopping_ : running_count_ < thread_count_;
+    });
+    if (queue_.empty()) break;
     Closure closure = std::move(queue_.front());
     queue_.pop_front();
+    ++running_count_;
     lock.unlock();
     closure();
+    closure = nullptr;  // Its destructor may call Submit.
+    lock.lock();
+    --running_count_;
   }
+  // Spare threads may have waited while the queue was not empty.
+  queue_changed_.notify_all();
 }
 
 }  // namespace sivf

@@ -11,13 +11,26 @@
 
 namespace sivf {
 
-// Executor with a fixed number of threads and one FIFO queue. Callers bound the
-// queue by admission control.
+// Executor with a fixed concurrency and one FIFO queue. Callers bound the queue
+// by admission control.
 class ThreadPool final : public Executor {
  public:
+  // While it exists, the calling thread waits for the disk, and its pool, if it
+  // has one, may start another closure on a spare thread. Must not be nested.
+  class BlockingScope {
+   public:
+    BlockingScope();
+    BlockingScope(const BlockingScope&) = delete;
+    BlockingScope& operator=(const BlockingScope&) = delete;
+    ~BlockingScope();
+  };
+
+  // Bounds the threads, including the spare ones, per unit of concurrency.
+  static constexpr size_t kMaxThreadFactor = 4;
+
   // `name` appears in profilers. Unless `niceness` is 0, the threads run as
   // batch threads with that Unix nice value.
-  ThreadPool(const std::string& name, size_t thread_count, int niceness = 0);
+  ThreadPool(std::string name, size_t thread_count, int niceness = 0);
 
   // Runs the queued closures, then joins the threads.
   ~ThreadPool() override;
@@ -27,12 +40,19 @@ class ThreadPool final : public Executor {
   std::chrono::nanoseconds GetThreadCpuTime() const override;
 
  private:
+  // Requires `mutex_`.
+  void StartThread();
   void RunClosures();
 
+  const std::string name_;
   const size_t thread_count_;
+  const int niceness_;
   std::mutex mutex_;
   std::condition_variable queue_changed_;
   std::deque<Closure> queue_;
+  // These count the started closures outside and inside a BlockingScope.
+  size_t running_count_ = 0;
+  size_t blocked_count_ = 0;
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };

@@ -96,6 +96,7 @@ struct FanoutMetrics {
   uint64_t hedge_count = 0;
   uint64_t failover_count = 0;
   uint64_t expired_snapshot_count = 0;
+  uint64_t read_row_count = 0;  // Of segments, without background scans.
   uint64_t local_tail_part_count = 0;
   uint64_t remote_tail_part_count = 0;
 };

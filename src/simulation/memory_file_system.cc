@@ -49,6 +49,7 @@ class MemoryMappedFile final : public MappedFile {
     return {bytes_.get(), byte_count_};
   }
   void Prefetch(std::string_view /*bytes*/) const override {}
+  bool IsCached(std::string_view /*bytes*/) const override { return true; }
   absl::Status Lock(std::string_view /*bytes*/) const override {
     return absl::OkStatus();
   }

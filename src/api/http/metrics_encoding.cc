@@ -148,6 +148,9 @@ void WriteSearchMetrics(const CoordinatorMetrics& metrics,
                                 {"fallback", metrics.fallback_routing_count},
                                 {"requested_per_segment",
                                  metrics.requested_per_segment_routing_count}});
+  writer.StartFamily("search_read_rows_total", "counter",
+                     "Stored rows that workers read to rerank candidates.");
+  writer.AddSample({}, metrics.fanout.read_row_count);
   writer.StartFamily("search_widenings_total", "counter",
                      "Further rounds in which a query scanned more lists.");
   writer.AddSample({}, metrics.widening_count);

@@ -40,6 +40,14 @@ void CountAttempt(const std::vector<SegmentFanout::Attempt>& attempts,
   }
 }
 
+void CountReadRows(const proto::ReadSegmentsResponse& response,
+                   FanoutMetrics& metrics) {
+  if (response.cpu_time_ns() != 0) return;  // That of a background scan.
+  for (const uint64_t row_count : response.scan().read_row_counts()) {
+    metrics.read_row_count += row_count;
+  }
+}
+
 // Drops the superseded responses, and names the targets without a response.
 void UpdateOutcome(const SegmentFanout& fanout, SegmentReadOutcome& outcome) {
   for (size_t i = 0; i < outcome.requests.size(); ++i) {
@@ -169,6 +177,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
         fanout.HandleOutcome(index, response.ok(), now);
       }
       if (response.ok()) {
+        CountReadRows(*response, metrics_.fanout);
         outcome.requests[index].response = *std::move(response);
         overdue_time = std::min(overdue_time, get_overdue_time(now));
         straggler_time = std::min(straggler_time, get_straggler_time(now));

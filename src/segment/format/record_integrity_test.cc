@@ -1,5 +1,9 @@
 // Records that are well-formed but not the segment's, or change during a read.
 
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
 #include "base/temporary_directory.h"
 #include "base/test_support.h"
 #include "segment/format/legacy_test_support.h"
@@ -86,6 +90,31 @@ TEST_F(RecordIntegrityTest, DetectsTheSameFlippedBitInAnyTwoComponents) {
       }
     }
   }
+}
+
+TEST_F(RecordIntegrityTest, ScanOfEvictedRowsYieldsTheSameCandidates) {
+  const RowBatch rows =
+      GenerateBatch(Distribution::kNormal, 4000, kDimension, 3);
+  const std::unique_ptr<File> file = WriteFile(rows, 7);
+  ASSERT_OK(file->Sync());
+  const SegmentPointer segment = Segment::Open(*file, model_, 7).value();
+  const Results expected =
+      TestSearch().Run({&segment, 1}, rows_.GetVectors()).value();
+  const std::string_view bytes = segment->GetFileBytes();
+  ASSERT_EQ(
+      madvise(const_cast<char*>(bytes.data()), bytes.size(), MADV_DONTNEED), 0);
+  const int descriptor =
+      open((directory_.GetPath() / "1").c_str(), O_RDONLY | O_CLOEXEC);
+  ASSERT_EQ(posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED), 0);
+  close(descriptor);
+  // A new thread checks the page cache in its first batch.
+  ThreadPool pool("query", 1);
+  pool.Submit([&] {
+    EXPECT_EQ(TestSearch().Run({&segment, 1}, rows_.GetVectors()).value(),
+              expected);
+    EXPECT_TRUE(segment->IsRowCached(
+        segment->FindRow(expected[0][0].id).value().value()));
+  });
 }
 
 TEST_F(RecordIntegrityTest, OpenRejectsAFileWithAnotherSeed) {

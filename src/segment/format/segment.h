@@ -95,6 +95,10 @@ class Segment {
     mapping_->Prefetch(GetRecords(begin, end));
   }
 
+  bool IsRowCached(RowPosition position) const {
+    return mapping_->IsCached(GetRecords(position, position + 1));
+  }
+
   // Reads all rows and keeps them in memory. See MappedFile::Lock.
   absl::Status LockRows() const {
     return mapping_->Lock(GetRecords(0, GetRowCount()));

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <chrono>
+#include <ranges>
 
+#include "base/thread_pool.h"
 #include "kernels/distance_loop.h"
 #include "kernels/instruction_set.h"
 #include "kernels/prefetch.h"
@@ -15,12 +17,14 @@ namespace {
 constexpr size_t kPrefetchBurstRowCount = 64;
 constexpr size_t kPrefetchByteCount = 4096;
 
-// A batch that takes longer per row has waited for the disk. The following
-// batches then request all their rows at once, at a system call per row. That
-// affects no result.
-constexpr auto kMinDiskTimePerRow = std::chrono::microseconds(8);
-constexpr size_t kMinBatchRowCount = 8;
-constexpr size_t kReadAheadBatchCount = 16;
+// A batch that takes longer per row has waited for the disk or was preempted.
+// The next batch then checks the page cache, at a system call per row, and so
+// do several after one that found an uncached row. That affects no result. See
+// journal/disk-reads.md.
+constexpr auto kMinDiskTimePerRow = std::chrono::microseconds(4);
+constexpr size_t kMinBatchRowCount = 16;
+constexpr size_t kCheckedBatchCount = 16;
+constexpr size_t kMinPageByteCount = 4096;
 
 // Loads `upcoming_record` during the same pass.
 template <Metric kMetric>
@@ -50,16 +54,13 @@ std::optional<Segment::Row> RecordReader::ReadRow(RowLocation location) {
 
 std::span<const RecordReader::MeasuredRow> RecordReader::MeasureRows(
     std::span<const RowLocation> locations, std::span<const float> query) {
-  const auto start = std::chrono::steady_clock::now();
   records_.clear();
   for (const auto [segment_index, position] : locations) {
-    const Segment& segment = segments_.GetSegment(segment_index);
-    records_.push_back(segment.GetRecords(position, position + 1));
-    if (read_ahead_batch_count_ > 0) {
-      segment.PrefetchRows(position, position + 1);
-    }
+    records_.push_back(
+        segments_.GetSegment(segment_index).GetRecords(position, position + 1));
   }
-  if (read_ahead_batch_count_ > 0) --read_ahead_batch_count_;
+  if (checked_batch_count_ > 0) LoadUncachedRows(locations);
+  const auto start = std::chrono::steady_clock::now();
   measured_rows_.resize(locations.size());
   const Metric metric = segments_.GetSegment(0).GetModel().GetMetric();
   if (metric == Metric::kL2) {
@@ -71,12 +72,33 @@ std::span<const RecordReader::MeasuredRow> RecordReader::MeasureRows(
   }
   if (std::chrono::steady_clock::now() - start >
       kMinDiskTimePerRow * std::max(locations.size(), kMinBatchRowCount)) {
-    // A preemption looks the same, so the count grows gradually.
-    read_ahead_batch_count_ =
-        std::min((2 * read_ahead_batch_count_) + 2, kReadAheadBatchCount);
+    checked_batch_count_ = std::max<size_t>(checked_batch_count_, 1);
   }
   if (corrupt_row_.has_value()) return {};
   return measured_rows_;
+}
+
+void RecordReader::LoadUncachedRows(std::span<const RowLocation> locations) {
+  --checked_batch_count_;
+  uncached_records_.clear();
+  for (size_t i = 0; i < locations.size(); ++i) {
+    const auto [segment_index, position] = locations[i];
+    const Segment& segment = segments_.GetSegment(segment_index);
+    if (segment.IsRowCached(position)) continue;
+    segment.PrefetchRows(position, position + 1);
+    uncached_records_.push_back(records_[i]);
+  }
+  if (uncached_records_.empty()) return;
+  checked_batch_count_ = kCheckedBatchCount;
+  const ThreadPool::BlockingScope scope;
+  // The last read ends about last, so the thread sleeps about once.
+  for (const std::string_view record : std::views::reverse(uncached_records_)) {
+    const volatile char* const bytes = record.data();
+    for (size_t i = 0; i < record.size(); i += kMinPageByteCount) {
+      static_cast<void>(bytes[i]);
+    }
+    static_cast<void>(bytes[record.size() - 1]);
+  }
 }
 
 template <Metric kMetric>

@@ -41,13 +41,18 @@ class RecordReader {
   }
 
  private:
+  // Reads those of `records_` that are outside the page cache, all at once,
+  // while another query may use the CPU.
+  void LoadUncachedRows(std::span<const RowLocation> locations);
+
   template <Metric kMetric>
   void MeasureRecords(std::span<const RowLocation> locations,
                       std::span<const float> query);
 
   const ScannedSegments& segments_;
   std::optional<RowLocation> corrupt_row_;
-  size_t read_ahead_batch_count_ = 0;
+  size_t checked_batch_count_ = 1;  // That remain for LoadUncachedRows.
+  std::vector<std::string_view> uncached_records_;
   std::vector<std::string_view> records_;  // Of the current batch.
   std::vector<MeasuredRow> measured_rows_;
   std::vector<float> record_buffer_;
