@@ -184,6 +184,8 @@ void CodeScan::ScoreCenters() {
   }
   const size_t count = locals_.size();
   work_.center_count = count;
+  // A local list is cheap to expand, and its bound is the less informative.
+  const float local_margin = std::max(margins_.list, (1 + margins_.list) / 2);
   local_bounds_.assign(RoundUpToMultiple(count, kFloatLaneCount), kInfinity);
   RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
     for (size_t i = 0; i < std::min(count, kPrefetchCenterCount); ++i) {
@@ -210,7 +212,7 @@ void CodeScan::ScoreCenters() {
           query.rounding_error_ * (2 * distance + query.rounding_error_);
       if (local.list != nullptr) {
         local_bounds_[i] = local.score + local.list->bias -
-                           margins_.list * local.list->radius *
+                           local_margin * local.list->radius *
                                (distance + query.rounding_error_);
       }
     }
