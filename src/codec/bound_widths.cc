@@ -10,7 +10,7 @@ namespace {
 // The Cauchy-Schwarz inequality, with room for the rounding of a length.
 constexpr float kMaxWidth = 2.1F;
 
-constexpr float kRowDeviationCount = 2.5F;
+constexpr float kRowDeviationCount = 2.6F;
 // Short rows are cheap to read, so they get this over their dimension more.
 constexpr float kRefinementDeviationCount = 2.0F;
 constexpr float kShortRowDeviationCount = 64;
@@ -27,6 +27,7 @@ constexpr float kLocalBaseCosine = 0.4F;
 constexpr float kSpreadFactor = 2.5F;
 // A list's radius reaches at least this share of the way to its farthest row.
 constexpr float kMinRadiusShare = 0.75F;
+
 // A fine list in which this share of the rows has near duplicates gets a bound
 // that is valid for queries among those.
 constexpr float kDuplicateShare = 0.25F;
@@ -34,7 +35,7 @@ constexpr float kDuplicateShare = 0.25F;
 // Without principal axes, errors are larger, and a given number of deviations
 // loses more neighbors.
 float GetBasisFactor(const Codec& codec) {
-  constexpr float kIdentityFactor = 1.3F;
+  constexpr float kIdentityFactor = 1.4F;
   return codec.GetParts().basis.IsIdentity() ? kIdentityFactor : 1;
 }
 
@@ -56,19 +57,32 @@ ListBound ComputeListBound(std::span<const RowShape> rows, float cosine) {
   const float max_length = std::sqrt(max_energy);
   const float length =
       std::max(std::sqrt(mean_energy), kMinRadiusShare * max_length);
-  return {min_term, std::min(2 * cosine * length, kMaxWidth * max_length)};
+  return {min_term, std::min(2 * cosine * length, kMaxWidth * max_length),
+          kReachFactor * max_energy};
 }
 
 }  // namespace
 
-void ErrorSpread::AddSample(float ratio) {
-  sum_ += std::min(ratio * ratio, kMaxWidth * kMaxWidth);
-  ++count_;
+void ErrorSpread::AddSample(size_t direction_index, float ratio) {
+  const float square = std::min(ratio * ratio, kMaxWidth * kMaxWidth);
+  Moments& moments = moments_[direction_index];
+  moments.square_sum += square;
+  moments.fourth_power_sum += square * square;
+  ++moments.count;
 }
 
 float ErrorSpread::GetDeviation(float prior) const {
-  return std::sqrt((sum_ + kPriorWeight * prior * prior) /
-                   (count_ + kPriorWeight));
+  // Errors with heavy tails count as the Gaussian ones of equal fourth moment.
+  constexpr float kGaussianKurtosis = 3;
+  float variance = 0;
+  for (const auto [square_sum, fourth_power_sum, count] : moments_) {
+    if (count == 0) continue;
+    const float sum = std::max(
+        square_sum, std::sqrt(fourth_power_sum * count / kGaussianKurtosis));
+    variance = std::max(variance, (sum + kPriorWeight * prior * prior) /
+                                      (count + kPriorWeight));
+  }
+  return variance > 0 ? std::sqrt(variance) : prior;
 }
 
 float ErrorSpread::GetRowWidth(const Codec& codec) const {

@@ -3,7 +3,9 @@
 
 #pragma once
 
+#include <array>
 #include <cstddef>
+
 #include <limits>
 #include <span>
 
@@ -22,18 +24,28 @@ struct RowShape {
   float neighbor_distance = std::numeric_limits<float>::max();
 };
 
+// A list's bound is its score + bias - margin * radius * sqrt(score). That
+// assumes a limited cosine between the residuals of a query and a row, which a
+// near copy of the row exceeds. So the bound also falls by kReachSlope times
+// what the score lacks to `reach`, and admits every query as near as a row.
 struct ListBound {
   float bias;
   float radius;
+  float reach;
 };
+inline constexpr float kReachFactor = 1.15F;  // Over the greatest row energy.
+inline constexpr float kReachSlope = 20;
 
-// Measures how far the errors of codes reach along the directions of queries,
-// for which other rows of the list stand in.
+// Measures how far the errors of codes reach along the directions of queries.
 class ErrorSpread {
  public:
+  // Another row of the list stands in for a query, and under kDot also the zero
+  // vector. The direction with the larger errors counts.
+  static constexpr size_t kDirectionCount = 2;
+
   // `ratio` is twice an error's product with a direction, over the factor by
   // which the scan multiplies the width.
-  void AddSample(float ratio);
+  void AddSample(size_t direction_index, float ratio);
 
   // A row's first bound is its estimate - this * scale * sqrt(parent's score).
   float GetRowWidth(const Codec& codec) const;
@@ -43,10 +55,15 @@ class ErrorSpread {
   float GetRefinementWidth(const Codec& codec) const;
 
  private:
+  struct Moments {
+    float square_sum = 0;
+    float fourth_power_sum = 0;
+    float count = 0;
+  };
+
   float GetDeviation(float prior) const;
 
-  float sum_ = 0;
-  float count_ = 0;
+  std::array<Moments, kDirectionCount> moments_;
 };
 
 // `spread` is the root mean square cosine between unrelated residuals.

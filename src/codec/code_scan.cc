@@ -211,9 +211,11 @@ void CodeScan::ScoreCenters() {
           squared_distance * (1 - 0x1p-19F) -
           query.rounding_error_ * (2 * distance + query.rounding_error_);
       if (local.list != nullptr) {
-        local_bounds_[i] = local.score + local.list->bias -
-                           local_margin * local.list->radius *
-                               (distance + query.rounding_error_);
+        local_bounds_[i] =
+            local.score + local.list->bias -
+            local_margin * local.list->radius *
+                (distance + query.rounding_error_) -
+            kReachSlope * std::max(0.0F, local.list->reach - local.score);
       }
     }
   });
@@ -401,6 +403,8 @@ void CodeScan::ScanFineBlocks() {
                                    sums);
           const auto factors = LoadLanes<Int32x16>(block.words);
           const auto extents = LoadLanes<Int32x16>(block.words + block.size);
+          const Float32x16 reaches = UnpackLengths(LoadLanes<Int32x16>(
+              block.words + kFineRowsWordIndex * block.size));
           const Float32x16 scales = UnpackLengths(factors);
           const Float32x16 estimate =
               (UnpackTerms(factors) + block.parent_score) -
@@ -409,8 +413,10 @@ void CodeScan::ScanFineBlocks() {
               ComputeRoots(estimate + scales * (2 * table.error));
           const Float32x16 score =
               estimate - scales * (2 * table.error + basis_error * distance);
-          const Float32x16 bound = score + UnpackTerms(extents) -
-                                   UnpackLengths(extents) * margin * distance;
+          const Float32x16 bound =
+              score + UnpackTerms(extents) -
+              UnpackLengths(extents) * margin * distance -
+              kReachSlope * SelectMaxima(reaches - score, Float32x16{});
           GetLanes(scores + index * kBlockCodeCount) = score;
           GetLanes(bounds + index * kBlockCodeCount) =
               MaskBounds(bound, block.parent_bound, block.lane_mask);
@@ -425,7 +431,7 @@ bool CodeScan::ExpandFineLists(float limit, size_t max_count) {
       fine_.bounds.data(), fine_.GetSlotCount(), limit, max_count, is_complete);
   for (const uint32_t slot : std::span(slots_).first(count)) {
     const Block& block = fine_.blocks[slot / kBlockCodeCount];
-    const auto rows = std::bit_cast<FineListRows>(
+    const auto rows = FineListRows::Unpack(
         block.words[kFineRowsWordIndex * block.size + slot % kBlockCodeCount]);
     AddRowBlocks(block.list_index, block.first_row + rows.first_row,
                  rows.row_count, fine_scores_[slot],

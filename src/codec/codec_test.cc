@@ -98,10 +98,11 @@ TEST(ListCodesTest, RefusesInconsistentCounts) {
   EXPECT_THAT(
       validate_incremented(sizeof(header) + offsetof(LocalList, fine_count)),
       IsError(absl::StatusCode::kDataLoss, "local list 0"));
-  EXPECT_THAT(validate_incremented(ListLayout(*codec, header).fine_codes +
-                                   kFineRowsWordIndex * header.fine_count *
-                                       sizeof(uint32_t)),
-              IsError(absl::StatusCode::kDataLoss, "fine list 0"));
+  EXPECT_THAT(
+      validate_incremented(
+          ListLayout(*codec, header).fine_codes +
+          kFineRowsWordIndex * header.fine_count * sizeof(uint32_t) + 3),
+      IsError(absl::StatusCode::kDataLoss, "fine list 0"));
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ constexpr size_t kLocalRowCount = 1000;
 constexpr size_t kMaxChildCount = 64;
 constexpr size_t kFineRowCount = 32;
 constexpr size_t kMaxFineRowCount = 96;
-constexpr int kIterationCount = 6;
+constexpr int kIterationCount = 10;
 constexpr size_t kTileRowCount = 64;
 
 // Lloyd's iterations with Hartigan's factors, which account for the attraction

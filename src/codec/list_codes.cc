@@ -25,8 +25,8 @@ absl::StatusOr<size_t> CountLocalRows(std::string_view bytes,
         std::min(kBlockCodeCount, local.fine_count - (i - lane));
     const size_t word_index = (local.first_fine_list + i - lane) * word_count +
                               kFineRowsWordIndex * size + lane;
-    const auto rows = ReadValue<FineListRows>(
-        bytes, layout.fine_codes + word_index * sizeof(uint32_t));
+    const auto rows = FineListRows::Unpack(ReadValue<uint32_t>(
+        bytes, layout.fine_codes + word_index * sizeof(uint32_t)));
     if (rows.first_row != row_count || rows.row_count == 0) {
       return absl::DataLossError(absl::StrFormat(
           "fine list %d has %d rows from %d, expected at least 1 from %d",

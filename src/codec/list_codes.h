@@ -10,12 +10,11 @@
 //   LocalList entries
 //   centers       int8, padded, one per local list
 //   fine codes    in blocks, by local list; their factors are
-//                   (term, scale), (bias, radius), (first row, row count)
+//                   (term, scale), (bias, radius), (rows, reach)
 //   row codes     in blocks, by fine list; their factor is (term, scale)
 //   refinements   row by row; their factors are (term, error), (scale of the
 //                   row code, own scale); the code is of the row code's error
-// A list's bound is its score + bias - margin * radius * sqrt(score).
-// code_factors.h defines the factors' bits.
+// bound_widths.h defines the bounds, and code_factors.h the factors' bits.
 
 #pragma once
 
@@ -41,16 +40,29 @@ struct LocalList {
   CenterScale center;
   float bias = 0;
   float radius = 0;
+  float reach = 0;
   float row_width = 0;
   uint32_t first_row = 0;
   uint32_t first_fine_list = 0;
   uint32_t fine_count = 0;
 };
 
-// The third factor of a fine list. `first_row` counts from its local list's.
+// The high 20 bits of a fine list's third word. `first_row` counts from its
+// local list's.
 struct FineListRows {
-  uint16_t first_row;
-  uint16_t row_count;
+  static constexpr int kFirstRowShift = 20;
+  static constexpr int kRowCountShift = 12;
+
+  static FineListRows Unpack(uint32_t word) {
+    return {word >> kFirstRowShift,
+            static_cast<uint8_t>(word >> kRowCountShift)};
+  }
+  uint32_t Pack() const {
+    return first_row << kFirstRowShift | row_count << kRowCountShift;
+  }
+
+  uint32_t first_row;
+  uint32_t row_count;
 };
 inline constexpr size_t kFineRowsWordIndex = 2;
 

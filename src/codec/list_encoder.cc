@@ -32,6 +32,7 @@ constexpr float kMinExplainedShare = 0.05F;
 constexpr float kReprojectionRatio = 256;
 // Covers the float32 rounding of squared lengths, which may cancel in a term.
 constexpr float kEnergyRoundoff = 0x1p-18F;
+
 // A row's nearest neighbor is sought among so many preceding and following
 // ones.
 constexpr size_t kNeighborWindow = 32;
@@ -44,6 +45,7 @@ struct ListPoints {
   std::vector<float> coordinates;
   std::vector<float> squared_offsets;
   std::vector<float> bonuses;
+  std::vector<float> zero_coordinates;  // Of the zero vector, under kDot.
 
   MatrixView GetCoordinates() const {
     return {coordinates, codec.GetParts().basis.GetAxisCount()};
@@ -84,6 +86,13 @@ ListPoints ProjectRows(const Codec& codec, ListId list_id, MatrixView rows,
         parts.basis.ProjectPoints(offsets.data(), end - begin,
                                   &points.coordinates[begin * axis_count]);
       });
+  if (parts.space.GetMetric() == Metric::kDot) {
+    std::vector<float> offset(size);
+    parts.space.MapRow(std::vector<float>(rows.dimension), offset.data());
+    AddScaled(-1, points.shared_center.data(), size, offset.data());
+    points.zero_coordinates.resize(axis_count);
+    parts.basis.ProjectPoints(offset.data(), 1, points.zero_coordinates.data());
+  }
   return points;
 }
 
@@ -127,8 +136,7 @@ class LocalEncoder {
         parent_(axis_count_),
         decoded_(axis_count_),
         refined_(axis_count_),
-        error_(axis_count_),
-        direction_(axis_count_) {}
+        error_(axis_count_) {}
 
   void EncodeUndividedList() {
     SubtractCenter(points_.shared_center);
@@ -146,11 +154,12 @@ class LocalEncoder {
     const ListBound bound = ComputeLocalBound(shapes_, MeasureSpread());
     local.bias = RoundTermDown(bound.bias);
     local.radius = bound.radius;
+    local.reach = bound.reach;
 
     std::vector<FineListRows> ranges;
     for (size_t begin = 0; const RowIndexes& rows : fine_lists) {
       ranges.push_back(
-          {static_cast<uint16_t>(begin), static_cast<uint16_t>(rows.size())});
+          {static_cast<uint32_t>(begin), static_cast<uint32_t>(rows.size())});
       begin += rows.size();
     }
     const auto get_entry = [&](size_t index) {
@@ -161,19 +170,20 @@ class LocalEncoder {
       const size_t begin = ranges[i].first_row;
       const size_t end = begin + ranges[i].row_count;
       EncodeFineCenter(begin, end, get_entry(i));
+
       MeasureRows(begin, end);
       EncodeRows(begin, end);
     }
     StoreErrorNorms();
     const float spread = MeasureSpread();
     for (size_t i = 0; i < ranges.size(); ++i) {
-      const auto [bias, radius] = ComputeFineBound(
+      const auto [bias, radius, reach] = ComputeFineBound(
           std::span(shapes_).subspan(ranges[i].first_row, ranges[i].row_count),
           spread);
       const BlockEntry entry = get_entry(i);
       entry.words[entry.stride] = PackTerm(bias) | PackLength(radius);
       entry.words[kFineRowsWordIndex * entry.stride] =
-          std::bit_cast<uint32_t>(ranges[i]);
+          ranges[i].Pack() | PackLength(reach);
     }
   }
 
@@ -181,6 +191,14 @@ class LocalEncoder {
 
  private:
   float* GetResidual(size_t index) { return &residuals_[index * axis_count_]; }
+
+  // Returns a pseudorandom row from the opposite half of the cyclic order.
+  size_t GetDistantRow(size_t index) const {
+    constexpr size_t kStride = 7919;
+    const size_t count = rows_.size();
+    return (index + (count + 3) / 4 + index * kStride % ((count + 1) / 2)) %
+           count;
+  }
 
   [[gnu::always_inline]] float Multiply(const float* left,
                                         const float* right) const {
@@ -256,7 +274,7 @@ class LocalEncoder {
       float sum = 0;
       float weight = 0;
       for (size_t i = 0; i < count; ++i) {
-        const size_t j = (i + count / 2) % count;
+        const size_t j = GetDistantRow(i);
         const float norms =
             std::sqrt(shapes_[i].energy) * std::sqrt(shapes_[j].energy);
         if (norms < kMinSquaredLength) continue;
@@ -265,7 +283,9 @@ class LocalEncoder {
         ++weight;
       }
       // The prior of 1 widens the bounds of a list with few distinct rows.
-      return std::sqrt((sum + 1) / (weight + 1));
+      // Random pairs reach at least the spread of isotropic rows.
+      return std::sqrt(std::max((sum + 1) / (weight + 1),
+                                1.0F / points_.codec.GetDimension()));
     });
   }
 
@@ -351,12 +371,8 @@ class LocalEncoder {
     entry.words[0] =
         PackTerm(term - compute_self_error() + scale * first_cross_term) |
         PackLength(scale);
-    const bool has_direction = ChooseDirection(index);
-    const auto sample_error = [&](float factor, ErrorSpread& spread) {
-      if (!has_direction || factor * factor < kMinSquaredLength) return;
-      spread.AddSample(2 * Multiply(error, direction_.data()) / factor);
-    };
-    sample_error(scale, row_spread_);
+    ChooseDirections(index);
+    SampleError(scale, row_spread_);
 
     float* const second = refined_.data();
     uint32_t* const record =
@@ -375,7 +391,7 @@ class LocalEncoder {
     AddScaled(-first_scale, first, axis_count_, error);
     AddScaled(-second_scale, second, axis_count_, error);
     const float error_energy = Multiply(error, error);
-    sample_error(std::sqrt(error_energy), refinement_spread_);
+    SampleError(std::sqrt(error_energy), refinement_spread_);
     error_norms_[index] = std::sqrt(error_energy + shape.outside_energy);
     record[0] =
         PackTerm(term - compute_self_error() + first_scale * first_cross_term +
@@ -383,19 +399,34 @@ class LocalEncoder {
     record[1] = PackScales(first_scale, second_scale);
   }
 
-  // Sets `direction_` to that of a distant row, which stands in for a query.
-  // Returns false if the two rows coincide.
-  [[gnu::always_inline]] bool ChooseDirection(size_t index) {
+  // Sets `directions_` to those from a row to the stand-ins for queries that
+  // differ from it, and leaves the others empty.
+  [[gnu::always_inline]] void ChooseDirections(size_t index) {
     const MatrixView coordinates = points_.GetCoordinates();
-    const size_t other = (index + rows_.size() / 2) % rows_.size();
-    float* const direction = direction_.data();
-    std::ranges::copy(coordinates.GetRow(rows_[other]), direction);
-    AddScaled(-1, coordinates.GetRow(rows_[index]).data(), axis_count_,
-              direction);
-    const float squared_length = Multiply(direction, direction);
-    if (squared_length < kMinSquaredLength) return false;
-    ScaleValues(1 / std::sqrt(squared_length), axis_count_, direction);
-    return true;
+    const auto other = coordinates.GetRow(rows_[GetDistantRow(index)]);
+    directions_[0].assign(other.begin(), other.end());
+    directions_[1] = points_.zero_coordinates;
+    for (std::vector<float>& direction : directions_) {
+      AddScaled(-1, coordinates.GetRow(rows_[index]).data(), direction.size(),
+                direction.data());
+      const float squared_length =
+          ComputeDot(direction.data(), direction.data(), direction.size());
+      if (squared_length < kMinSquaredLength) {
+        direction.clear();
+      } else {
+        ScaleValues(1 / std::sqrt(squared_length), axis_count_,
+                    direction.data());
+      }
+    }
+  }
+
+  [[gnu::always_inline]] void SampleError(float factor, ErrorSpread& spread) {
+    if (factor * factor < kMinSquaredLength) return;
+    for (size_t i = 0; i < directions_.size(); ++i) {
+      if (directions_[i].empty()) continue;
+      spread.AddSample(
+          i, 2 * Multiply(error_.data(), directions_[i].data()) / factor);
+    }
   }
 
   void StoreErrorNorms() {
@@ -424,7 +455,7 @@ class LocalEncoder {
   std::vector<float> decoded_;
   std::vector<float> refined_;
   std::vector<float> error_;
-  std::vector<float> direction_;
+  std::array<std::vector<float>, ErrorSpread::kDirectionCount> directions_;
 };
 
 }  // namespace
