@@ -69,38 +69,6 @@ double SubtractCenter(Metric metric, std::span<const float> vector,
   return length;
 }
 
-PrincipalAxes::PrincipalAxes(Metric metric, MatrixView centroids,
-                             const ResidualCenter& origin, size_t axis_count)
-    : dimension_(centroids.dimension),
-      axis_count_(axis_count),
-      transposed_axes_(ComputeTransposedAxes(metric, centroids, axis_count)),
-      centroid_components_(centroids.GetRowCount() * axis_count) {
-  transposed_axes_.resize(GetRotatedDimension(dimension_) * axis_count);
-  axes_ = TransposeMatrix({transposed_axes_, axis_count});
-  std::vector<float> residual(dimension_);
-  for (size_t i = 0; i < centroids.GetRowCount(); ++i) {
-    SubtractCenter(metric, centroids.GetRow(i), origin, residual);
-    ProjectResidual(residual, &centroid_components_[i * axis_count]);
-  }
-}
-
-void PrincipalAxes::ProjectResidual(std::span<const float> residual,
-                                    float* components) const {
-  MultiplyVector(residual.first(dimension_), {transposed_axes_, axis_count_},
-                 components);
-}
-
-void PrincipalAxes::ProjectResiduals(MatrixView residuals,
-                                     float* components) const {
-  MultiplyMatrices(residuals, {transposed_axes_, axis_count_}, components);
-}
-
-void PrincipalAxes::RestoreResiduals(MatrixView components,
-                                     float* residuals) const {
-  MultiplyMatrices(components, {axes_, GetRotatedDimension(dimension_)},
-                   residuals);
-}
-
 CodeBasis::CodeBasis(Metric metric, MatrixView centroids)
     : metric_(metric),
       centroids_(centroids),
@@ -120,14 +88,16 @@ bool CodeBasis::SupportsAxisCount(size_t axis_count) const {
              kMinSizePerAxis * axis_count;
 }
 
-const PrincipalAxes* CodeBasis::GetPrincipalAxes(size_t axis_count) const {
-  if (!SupportsAxisCount(axis_count)) return nullptr;
+std::span<const float> CodeBasis::GetPrincipalAxes(size_t axis_count) const {
+  if (!SupportsAxisCount(axis_count)) return {};
   LazyAxes& lazy = axes_[axis_count / kNarrowAxisCount - 1];
   std::call_once(lazy.flag, [&] {
-    lazy.axes = std::make_unique<PrincipalAxes>(metric_, centroids_,
-                                                GetOrigin(), axis_count);
+    std::vector<float> transposed =
+        ComputeTransposedAxes(metric_, centroids_, axis_count);
+    transposed.resize(GetRotatedDimension(centroids_.dimension) * axis_count);
+    lazy.values = TransposeMatrix({transposed, axis_count});
   });
-  return lazy.axes.get();
+  return lazy.values;
 }
 
 }  // namespace sivf

@@ -21,8 +21,7 @@ uint32_t ComputeBasisChecksum(size_t dimension, size_t axis_count,
     for (const size_t list_count : list_counts) {
       const CodeBasis basis(metric, centroids.GetRows(0, list_count));
       for (const std::span<const float> part :
-           {basis.GetOrigin().vector,
-            basis.GetPrincipalAxes(axis_count)->GetAxisValues()}) {
+           {basis.GetOrigin().vector, basis.GetPrincipalAxes(axis_count)}) {
         checksum = ComputeCrc32c(ViewAsBytes(part), checksum);
       }
     }

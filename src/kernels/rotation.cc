@@ -152,14 +152,4 @@ void RotateVector(std::span<float> vector) {
   });
 }
 
-void MixComponents(std::span<float> vector) {
-  RunVectorized([=] {
-    for (size_t i = 0; i < vector.size(); i += kLaneCount) {
-      Lanes& lanes = *reinterpret_cast<Lanes*>(&vector[i]);
-      TransformLanes(lanes);
-      lanes *= 0.25F;
-    }
-  });
-}
-
 }  // namespace sivf

@@ -22,8 +22,4 @@ constexpr size_t GetRotatedDimension(size_t dimension) {
 // most kMaxRotatedDimension.
 void RotateVector(std::span<float> vector);
 
-// Applies the orthonormal Hadamard transform, which is its own inverse, to each
-// 16 components. Requires a size that is a multiple of 16.
-void MixComponents(std::span<float> vector);
-
 }  // namespace sivf

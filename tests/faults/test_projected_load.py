@@ -11,7 +11,7 @@ from static_load import (
 from support.client import MAX_TIMEOUT_MS, get_hit_ids
 from support.workload import import_vectors
 
-IS_PROJECTED_OFFSET = 26  # In the segment header.
+FORMAT_VERSION_OFFSET = 8  # In the segment header.
 
 
 def test_projected_codes_give_correct_hits_after_rewrites_and_lost_disks(start_cluster):
@@ -33,4 +33,4 @@ def test_projected_codes_give_correct_hits_after_rewrites_and_lost_disks(start_c
 
     cluster.stop()
     paths = cluster.directory.rglob("*.segment")
-    assert {path.read_bytes()[IS_PROJECTED_OFFSET] for path in paths} == {1}
+    assert {path.read_bytes()[FORMAT_VERSION_OFFSET] for path in paths} == {3}

@@ -18,6 +18,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/synchronization/blocking_counter.h"
 #include "bench/engine/catalog_segments.h"
 #include "kernels/instruction_set.h"
 
@@ -99,19 +100,25 @@ class Workload {
         benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
   }
 
-  // Drops the rows from the page cache before each iteration, so that
-  // it never holds more than those of kUncachedQueryCount queries.
+  // Drops the rows from the page cache before each iteration, so that it never
+  // holds more than those of kUncachedQueryCount queries. With the argument 1,
+  // the queries run on a pool of one thread, which overlaps their disk waits.
   void MeasureUncachedRows(benchmark::State& state) {
-    const size_t batch_size = state.range(0);
+    ThreadPool pool("query", 1);
     size_t first = 0;
     for (auto _ : state) {
       state.PauseTiming();
       EvictRows();
       state.ResumeTiming();
-      for (size_t i = 0; i < kUncachedQueryCount;
-           i += batch_size, first += batch_size) {
-        Search(first % kQueryCount, batch_size, kResultCount);
+      absl::BlockingCounter pending(kUncachedQueryCount);
+      for (size_t i = 0; i < kUncachedQueryCount; ++i, ++first) {
+        auto search = [this, first, &pending] {
+          Search(first % kQueryCount, 1, kResultCount);
+          pending.DecrementCount();
+        };
+        state.range(0) != 0 ? pool.Submit(search) : search();
       }
+      pending.Wait();
     }
     state.SetItemsProcessed(first);
   }
@@ -176,7 +183,8 @@ class Workload {
   const std::vector<ListId> list_ids_;
   std::vector<double> max_keys_;  // By query.
   size_t next_query_ = 0;
-  RowCounts row_counts_;  // Of the last search.
+  // Of the thread's last search.
+  static inline thread_local RowCounts row_counts_;
 };
 
 void RunBenchmarks(const Options& options) {
@@ -205,7 +213,8 @@ void RunBenchmarks(const Options& options) {
       ->Arg(1)
       ->Arg(10)
       ->Arg(kResultCount);
-  add("Uncached/batch", &Workload::MeasureUncachedRows)
+  add("Uncached/pool", &Workload::MeasureUncachedRows)
+      ->Arg(0)
       ->Arg(1)
       ->Iterations(10)
       ->UseRealTime();

@@ -22,14 +22,14 @@ absl::StatusOr<uint32_t> ComputeLegacyBasisChecksum(const SegmentHeader& header,
       ComputeCrc32c(ViewAsBytes(basis.GetOrigin().vector));
   const size_t axis_count = GetLegacyAxisCount(header);
   if (axis_count == 0) return checksum;
-  const PrincipalAxes* axes = basis.GetPrincipalAxes(axis_count);
-  if (axes == nullptr) {
+  const std::span<const float> axes = basis.GetPrincipalAxes(axis_count);
+  if (axes.empty()) {
     return absl::DataLossError(absl::StrFormat(
         "segment has codes of %d axes, but fingerprint %s has no principal "
         "axes of that count",
         axis_count, model.GetFingerprint()));
   }
-  return ComputeCrc32c(ViewAsBytes(axes->GetAxisValues()), checksum);
+  return ComputeCrc32c(ViewAsBytes(axes), checksum);
 }
 
 uint32_t ComputeUnseededRecordChecksum(RowPosition position, RowId id,
