@@ -181,8 +181,16 @@ class ProbeRule {
     });
   }
 
+  // Requires that `decision` is the result of the last DecideAtLevel.
   bool NeedsUnusuallyManyLists(const ProbeDecision& decision) const {
-    return static_cast<double>(decision.ranks.size()) >=
+    // A deeper ranking would only confirm that these lists do not suffice.
+    const bool needs_unranked_lists =
+        decision.action == ProbeDecision::Action::kRankDeeper &&
+        std::ranges::any_of(estimates_, [&](const HitEstimate& estimate) {
+          return estimate.shares.back() > GetAllowedEstimate();
+        });
+    return static_cast<double>(needs_unranked_lists ? depth_
+                                                    : decision.ranks.size()) >=
            kUnusualExtraListCount +
                (kUnusualProbeFactor * std::max(1.0, GetProbeFactor(goal_)) *
                 static_cast<double>(goal_.typical_probe_count));

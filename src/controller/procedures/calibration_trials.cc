@@ -37,13 +37,17 @@ constexpr int kPauseFactor = 4;
 constexpr Duration kMaxPauseDuration = 500ms;  // A job waits for it.
 
 // The recall of a greater k varies less between queries, and its searches are
-// costly. So only one batch in `period` measures up to that k.
+// costly. So only one batch in `period` measures up to that k, and only
+// `max_count` such batches.
 struct BatchDepth {
   size_t period = 1;
+  size_t max_count = SIZE_MAX;
   uint32_t max_k = 0;
 };
-constexpr std::array<BatchDepth, 4> kBatchDepths = {
-    {{16, kBucketKs.back()}, {8, 1000}, {2, 100}, {1, kTypicalK}}};
+constexpr std::array<BatchDepth, 4> kBatchDepths = {{{16, 2, kBucketKs.back()},
+                                                     {8, 8, 1000},
+                                                     {2, SIZE_MAX, 100},
+                                                     {1, SIZE_MAX, kTypicalK}}};
 constexpr uint64_t kMinRowsPerHit = 8;
 // Central queries try many levels each.
 constexpr uint32_t kMaxCentralK = 100;
@@ -65,7 +69,8 @@ size_t ChooseBatchConcurrency(const Term& term) {
 uint32_t ChooseMaxK(const proto::Manifest& manifest, size_t batch_index) {
   const BatchDepth& depth =
       *std::ranges::find_if(kBatchDepths, [&](const BatchDepth& candidate) {
-        return batch_index % candidate.period == 0;
+        return batch_index % candidate.period == 0 &&
+               batch_index / candidate.period < candidate.max_count;
       });
   // In few dimensions, the distance to a centroid predicts that to its rows, so
   // the estimate does not fail at a greater k.
