@@ -18,6 +18,11 @@ class Executor {
   // Never runs `closure` before returning.
   virtual void Submit(Closure closure) = 0;
 
+  // Returns an executor on the same threads whose closures tend to start before
+  // those of this one. It is for the short steps of a request that also waits
+  // for a long one.
+  virtual Executor& GetPriorityExecutor() { return *this; }
+
   // Returns how many closures can run at the same time.
   virtual size_t GetConcurrency() const = 0;
 

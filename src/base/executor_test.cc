@@ -33,6 +33,28 @@ TEST(ParallelForTest, FinishesWhileAllThreadsAreBusy) {
   EXPECT_EQ(sum, 45);
 }
 
+TEST(ThreadPoolTest, PriorityClosuresOvertakeButDoNotStarveTheOthers) {
+  std::string order;
+  std::latch started(1);
+  std::latch release(1);
+  {
+    ThreadPool pool("test", 1);
+    pool.Submit([&] {
+      started.count_down();
+      release.wait();
+    });
+    started.wait();
+    for (const char name : {'a', 'b'}) {
+      pool.Submit([&, name] { order += name; });
+    }
+    for (char name = '1'; name <= '6'; ++name) {
+      pool.GetPriorityExecutor().Submit([&, name] { order += name; });
+    }
+    release.count_down();
+  }
+  EXPECT_EQ(order, "1234a56b");
+}
+
 TEST(ThreadPoolTest, DestructorRunsTheQueuedClosures) {
   std::atomic<int> call_count = 0;
   {

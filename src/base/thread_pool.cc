@@ -15,6 +15,10 @@ namespace {
 
 thread_local ThreadPool* current_pool = nullptr;
 
+// So that priority closures cannot starve the others, at most this many start
+// in a row while another waits.
+constexpr size_t kMaxOvertakeCount = 4;
+
 void LowerThreadPriority(int niceness) {
   // A batch thread does not preempt the thread that wakes it.
   const sched_param parameters{};
@@ -39,7 +43,7 @@ ThreadPool::BlockingScope::BlockingScope() {
       // At the limit of processes, only throughput is lost.
     }
   }
-  if (!pool.queue_.empty()) pool.queue_changed_.notify_one();
+  if (!pool.IsEmpty()) pool.queue_changed_.notify_one();
 }
 
 ThreadPool::BlockingScope::~BlockingScope() {
@@ -82,22 +86,36 @@ std::chrono::nanoseconds ThreadPool::GetThreadCpuTime() const {
 }
 
 void ThreadPool::Submit(Closure closure) {
+  Enqueue(queue_, std::move(closure));
+}
+
+void ThreadPool::Enqueue(std::deque<Closure>& queue, Closure closure) {
   {
     const std::lock_guard lock(mutex_);
-    queue_.push_back(std::move(closure));
+    queue.push_back(std::move(closure));
   }
   queue_changed_.notify_one();
+}
+
+Closure ThreadPool::TakeClosure() {
+  const bool overtakes = !priority_queue_.empty() && !queue_.empty() &&
+                         overtake_count_ < kMaxOvertakeCount;
+  overtake_count_ = overtakes ? overtake_count_ + 1 : 0;
+  std::deque<Closure>& queue =
+      overtakes || queue_.empty() ? priority_queue_ : queue_;
+  Closure closure = std::move(queue.front());
+  queue.pop_front();
+  return closure;
 }
 
 void ThreadPool::RunClosures() {
   std::unique_lock lock(mutex_);
   while (true) {
     queue_changed_.wait(lock, [this] {
-      return queue_.empty() ? is_stopping_ : running_count_ < thread_count_;
+      return IsEmpty() ? is_stopping_ : running_count_ < thread_count_;
     });
-    if (queue_.empty()) break;
-    Closure closure = std::move(queue_.front());
-    queue_.pop_front();
+    if (IsEmpty()) break;
+    Closure closure = TakeClosure();
     ++running_count_;
     lock.unlock();
     closure();

@@ -11,8 +11,8 @@
 
 namespace sivf {
 
-// Executor with a fixed concurrency and one FIFO queue. Callers bound the queue
-// by admission control.
+// Executor with a fixed concurrency and two FIFO queues, one of which has
+// priority. Callers bound the queues by admission control.
 class ThreadPool final : public Executor {
  public:
   // While it exists, the calling thread waits for the disk, and its pool, if it
@@ -36,11 +36,31 @@ class ThreadPool final : public Executor {
   ~ThreadPool() override;
 
   void Submit(Closure closure) override;
+  Executor& GetPriorityExecutor() override { return priority_executor_; }
   size_t GetConcurrency() const override { return thread_count_; }
   std::chrono::nanoseconds GetThreadCpuTime() const override;
 
  private:
-  // Requires `mutex_`.
+  class PriorityExecutor final : public Executor {
+   public:
+    explicit PriorityExecutor(ThreadPool& pool) : pool_(pool) {}
+
+    void Submit(Closure closure) override {
+      pool_.Enqueue(pool_.priority_queue_, std::move(closure));
+    }
+    size_t GetConcurrency() const override { return pool_.GetConcurrency(); }
+    std::chrono::nanoseconds GetThreadCpuTime() const override {
+      return pool_.GetThreadCpuTime();
+    }
+
+   private:
+    ThreadPool& pool_;
+  };
+
+  void Enqueue(std::deque<Closure>& queue, Closure closure);
+  // These three require `mutex_`.
+  bool IsEmpty() const { return queue_.empty() && priority_queue_.empty(); }
+  Closure TakeClosure();
   void StartThread();
   void RunClosures();
 
@@ -50,6 +70,9 @@ class ThreadPool final : public Executor {
   std::mutex mutex_;
   std::condition_variable queue_changed_;
   std::deque<Closure> queue_;
+  std::deque<Closure> priority_queue_;
+  size_t overtake_count_ = 0;  // Since the last closure of `queue_` started.
+  PriorityExecutor priority_executor_{*this};
   // These count the started closures outside and inside a BlockingScope.
   size_t running_count_ = 0;
   size_t blocked_count_ = 0;

@@ -15,7 +15,7 @@ namespace {
 constexpr size_t kMaxInlineListCount = 50'000;
 
 // The same for applying the probe rule to ranked lists.
-constexpr size_t kMaxInlineRankedListCount = 16'000;
+constexpr size_t kMaxInlineRankedListCount = 2500;
 
 // Requires lists that are roughly nearest first.
 QueryPosition LocateQuery(const RoutingModel& model,
@@ -43,7 +43,8 @@ Task<absl::Status> RouteChunks(
   if (plans.empty()) co_return absl::OkStatus();
   const StageTimer timer(context.loop, context.metrics.stages.routing);
   const bool is_finished = co_await RunQueryChunks(
-      context.loop, context.executor, plans.size(), deadline,
+      context.loop, SelectStepExecutor(context.executor, plans.size()),
+      plans.size(), deadline,
       [&](size_t begin, size_t count) { body(plans.subspan(begin, count)); });
   if (is_finished) co_return absl::OkStatus();
   co_return absl::DeadlineExceededError("the deadline passed during routing");

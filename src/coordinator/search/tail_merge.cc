@@ -172,8 +172,9 @@ Task<absl::Status> MergeTail(
         candidates.empty() ? candidates : candidates.subspan(begin, count),
         std::span(results).subspan(begin, count));
   };
-  if (!co_await RunQueryChunks(context.loop, context.executor, plans.size(),
-                               merge.deadline, merge_chunk)) {
+  if (!co_await RunQueryChunks(
+          context.loop, SelectStepExecutor(context.executor, plans.size()),
+          plans.size(), merge.deadline, merge_chunk)) {
     co_return absl::DeadlineExceededError(
         "the deadline passed during the tail scan");
   }
