@@ -10,6 +10,7 @@
 
 #include "kernels/instruction_set.h"
 #include "kernels/lanes.h"
+#include "kernels/prefetch.h"
 #include "kernels/projection.h"
 #include "kernels/rotation.h"
 #include "kernels/row_screen.h"
@@ -27,6 +28,8 @@ constexpr int kMaxTableEntry = 15;
 constexpr size_t kBytesPerPartialSum = 8;
 // The sum of the entries for a product of zero.
 constexpr float kZeroSum = kTableCount * kMaxTableEntry / 2.0F;
+
+constexpr size_t kPrefetchBlocks = 2;
 
 constexpr float kMaxResidualCode = 2047;
 // A residual without a larger component counts as zero, like one that
@@ -124,6 +127,8 @@ template <typename Variant>
                                                std::span<const Query> queries,
                                                float* scores) {
   for (size_t block = 0; block < blocks.size(); ++block) {
+    PrefetchBytes(&blocks[std::min(block + kPrefetchBlocks, blocks.size() - 1)],
+                  sizeof(Block));
     for (size_t i = 0; i < queries.size(); ++i) {
       ScoreBlock<Variant>(
           blocks[block], queries[i],
