@@ -6,7 +6,8 @@ import pytest
 from support import datasets
 from support.attributes import MirroredCollection
 from support.client import get_hits
-from support.workload import import_vectors
+from support.waiting import wait_until
+from support.workload import get_fingerprints, import_vectors
 
 ROW_COUNT = 20_000
 DRIFTED_ROW_COUNT = 80
@@ -83,3 +84,16 @@ def test_drifted_rows_survive_a_merge_and_obey_filters_and_deletes(collection):
         assert all(hit["attributes"] == {"group": int(hit["id"]) % 10} for hit in result["hits"])
     per_segment = collection.search_batch(queries, routing="per_segment", **options)
     assert list(map(get_hits, per_segment)) == list(map(get_hits, results))
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("has_placeholders", [False, True])
+def test_rows_that_fill_one_list_start_a_retraining(collection, has_placeholders):
+    collection.create(DIMENSION)
+    import_vectors(collection, np.zeros_like(OLD_ROWS) if has_placeholders else OLD_ROWS)
+    old_fingerprints = get_fingerprints(collection)
+
+    new_rows = OLD_ROWS[0] + 0.01 * OLD_ROWS
+    datasets.insert_and_compact(collection, 0 if has_placeholders else ROW_COUNT, new_rows)
+
+    wait_until(lambda: get_fingerprints(collection).isdisjoint(old_fingerprints), "a new model")
