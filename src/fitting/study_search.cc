@@ -13,8 +13,8 @@ MeasuredQuery::MeasuredQuery(const StudyCollection& collection,
           {query.vector, query.vector.size()})[0]),
       distances_(collection.rows.size()) {
   const RoutingModel& model = *collection.model;
-  std::vector<ListId> list_ids(model.GetListCount());
-  std::iota(list_ids.begin(), list_ids.end(), 0);
+  const std::vector<ListId> list_ids = model.SelectLists(
+      {query.vector, model.GetDimension()}, model.GetListCount());
   ranking_ = CreateListRanking(model, query.vector, list_ids);
   const MatrixView rows{collection.values, model.GetDimension()};
   for (size_t row = 0; row < distances_.size(); ++row) {

@@ -25,6 +25,12 @@ constexpr float kMinMagnitude = 0x1p-60F;
 // In code units: covers the float32 rounding of scaling and of the error.
 constexpr double kQuantizationMargin = 0x1p-8;
 
+ScreenTile GetAllBlocks(const ScreenRowCodes& codes, MatrixView rows) {
+  ScreenTile blocks = codes.GetTile(0, 1);
+  blocks.block_count = rows.GetRowCount() / kScreenBlockRows;
+  return blocks;
+}
+
 // Memory for the projection of one vector at a time.
 struct ProjectionBuffers {
   ProjectionBuffers(const Projection& projection, size_t dimension)
@@ -62,7 +68,7 @@ std::unique_ptr<const ProjectionFilter> ProjectionFilter::Create(
 ProjectionFilter::ProjectionFilter(Projection projection, MatrixView rows,
                                    const ScreenRowCodes& screen_codes)
     : projection_(std::move(projection)),
-      row_screen_(screen_codes, rows.GetRowCount() / kScreenBlockRows) {
+      row_screen_(GetAllBlocks(screen_codes, rows)) {
   ProjectionBuffers buffers(projection_, rows.dimension);
   float magnitude = kMinMagnitude;
   for (size_t i = 0; i < kScaleSampleRows; ++i) {

@@ -13,22 +13,22 @@ constexpr size_t kPrefetchBytes = 3072;
 
 }  // namespace
 
-RowScreen::RowScreen(const ScreenRowCodes& codes, size_t block_count)
-    : code_count_(codes.GetTile(0, 1).group_count * kScreenGroupComponents),
+RowScreen::RowScreen(const ScreenTile& blocks)
+    : code_count_(blocks.group_count * kScreenGroupComponents),
       row_byte_count_((code_count_ + kCacheLineByteCount - 1) /
                       kCacheLineByteCount * kCacheLineByteCount),
-      row_codes_(block_count * kScreenBlockRows * row_byte_count_) {
-  row_factors_.reserve(block_count * kScreenBlockRows);
-  for (size_t block = 0; block < block_count; ++block) {
-    const ScreenTile tile = codes.GetTile(block, block + 1);
+      row_codes_(blocks.block_count * kScreenBlockRows * row_byte_count_) {
+  row_factors_.reserve(blocks.block_count * kScreenBlockRows);
+  for (size_t block = 0; block < blocks.block_count; ++block) {
+    const ScreenBlockFactors& factors = blocks.factors[block];
     for (size_t lane = 0; lane < kScreenBlockRows; ++lane) {
       LoadRowCodes(
-          {tile.groups, tile.group_count}, lane,
+          {&blocks.groups[block * blocks.group_count], blocks.group_count},
+          lane,
           reinterpret_cast<int8_t*>(
               &row_codes_.GetBytes()[row_factors_.size() * row_byte_count_]));
-      row_factors_.push_back({tile.factors->scales[lane],
-                              tile.factors->biases[lane],
-                              tile.factors->radii[lane]});
+      row_factors_.push_back(
+          {factors.scales[lane], factors.biases[lane], factors.radii[lane]});
     }
   }
 }

@@ -26,8 +26,8 @@ namespace sivf {
 // A row-major copy of screen codes. Thread-safe.
 class RowScreen {
  public:
-  // Copies the first `block_count` blocks, which must be encoded.
-  RowScreen(const ScreenRowCodes& codes, size_t block_count);
+  // `blocks` may have any positive block count.
+  explicit RowScreen(const ScreenTile& blocks);
 
   size_t GetRowCount() const { return row_factors_.size(); }
 

@@ -1,5 +1,5 @@
 // Estimates the order of rows by distance from 256 signs per row. Its bits are
-// part of routing rule 2, so a change requires a new rule.
+// part of a routing rule, so a change requires a new rule.
 
 #pragma once
 

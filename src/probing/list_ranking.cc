@@ -45,19 +45,9 @@ void MeasureSampleDistances(const RoutingModel& model,
 ListRanking CreateListRanking(const RoutingModel& model,
                               std::span<const float> query,
                               std::span<const ListId> list_ids) {
-  constexpr size_t kPrefetchDistance = 4;
   const Metric metric = model.GetMetric();
   const MatrixView centroids = model.GetCentroids();
-  std::vector<Candidate> lists(list_ids.size());
-  for (size_t i = 0; i < lists.size(); ++i) {
-    const ListId upcoming_id =
-        list_ids[std::min(i + kPrefetchDistance, lists.size() - 1)];
-    lists[i] = {.key = ComputeDistanceAndPrefetch(
-                    metric, query, centroids.GetRow(list_ids[i]),
-                    centroids.GetRow(upcoming_id).data()),
-                .id = list_ids[i]};
-  }
-  model.SortLists(lists);
+  const std::vector<Candidate> lists = model.MeasureLists(query, list_ids);
 
   ListRanking ranking;
   ranking.list_ids.reserve(lists.size());

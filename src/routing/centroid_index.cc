@@ -6,23 +6,24 @@ namespace sivf {
 
 CentroidIndex::CentroidIndex(Metric metric, MatrixView centroids,
                              RoutingRule rule) {
-  if (rule == RoutingRule::kShortlist) {
-    shortlist_index_ = std::make_unique<ShortlistIndex>(metric, centroids);
+  if (rule != RoutingRule::kExact) {
+    quantized_index_ =
+        std::make_unique<QuantizedIndex>(metric, centroids, rule);
   } else {
     exact_index_ = std::make_unique<ExactIndex>(metric, centroids);
   }
 }
 
 CentroidIndex::CentroidIndex(Metric metric, MatrixView centroids)
-    : shortlist_index_(ShortlistIndex::CreateIfAccurate(metric, centroids)),
-      exact_index_(shortlist_index_
+    : quantized_index_(QuantizedIndex::CreateIfAccurate(metric, centroids)),
+      exact_index_(quantized_index_
                        ? nullptr
                        : std::make_unique<ExactIndex>(metric, centroids)) {}
 
 std::vector<ListId> CentroidIndex::FindLists(MatrixView queries, size_t count,
                                              RowOrder order) const {
-  return shortlist_index_
-             ? shortlist_index_->FindLists(queries, count, order)
+  return quantized_index_
+             ? quantized_index_->FindLists(queries, count)
              : exact_index_->FindNearestRows(queries, count, order);
 }
 

@@ -7,8 +7,8 @@
 
 #include "base/executor.h"
 #include "kernels/exact_search.h"
+#include "routing/quantized_index.h"
 #include "routing/routing_model.h"
-#include "routing/shortlist_index.h"
 
 namespace sivf {
 
@@ -22,7 +22,12 @@ class CentroidIndex {
   CentroidIndex(Metric metric, MatrixView centroids);
 
   RoutingRule GetRule() const {
-    return shortlist_index_ ? RoutingRule::kShortlist : RoutingRule::kExact;
+    return quantized_index_ ? quantized_index_->GetRule() : RoutingRule::kExact;
+  }
+
+  // Returns null under kExact.
+  const QuantizedIndex* GetQuantizedIndex() const {
+    return quantized_index_.get();
   }
 
   // Returns the lists of the first `count` ranks, query after query.
@@ -34,7 +39,7 @@ class CentroidIndex {
 
  private:
   // Exactly one is set.
-  std::unique_ptr<const ShortlistIndex> shortlist_index_;
+  std::unique_ptr<const QuantizedIndex> quantized_index_;
   std::unique_ptr<const ExactIndex> exact_index_;
 };
 

@@ -20,7 +20,7 @@ namespace {
 
 constexpr std::array<char, 8> kMagic = {'S', 'I', 'V', 'F', 'R', 'O', 'U', 'T'};
 constexpr uint32_t kFormatVersion = 1;
-constexpr auto kMaxRoutingRule = static_cast<uint32_t>(RoutingRule::kShortlist);
+constexpr auto kMaxRoutingRule = static_cast<uint32_t>(RoutingRule::kQuantized);
 constexpr uint32_t kScalarTypeFloat32 = 1;
 
 // A file is this header, the centroids, optionally a codec, and the CRC-32C of
@@ -137,9 +137,8 @@ absl::Status ValidateRoutingVectors(Metric metric, MatrixView vectors,
 }
 
 RoutingRule ChooseRoutingRule(Metric metric, MatrixView centroids) {
-  return ShortlistIndex::CreateIfAccurate(metric, centroids)
-             ? RoutingRule::kShortlist
-             : RoutingRule::kExact;
+  const auto index = QuantizedIndex::CreateIfAccurate(metric, centroids);
+  return index ? index->GetRule() : RoutingRule::kExact;
 }
 
 struct RoutingModel::Contents {
@@ -170,11 +169,12 @@ struct RoutingModel::Contents {
 absl::StatusOr<std::shared_ptr<const RoutingModel>> RoutingModel::Create(
     Metric metric, MatrixView centroids, RoutingRule rule) {
   SIVF_RETURN_IF_ERROR(ValidateRoutingVectors(metric, centroids, "centroid"));
-  if (rule == RoutingRule::kShortlist &&
-      !ShortlistIndex::Supports(metric, centroids)) {
+  if (rule != RoutingRule::kExact &&
+      !QuantizedIndex::Supports(metric, centroids, rule)) {
     return absl::InvalidArgumentError(absl::StrFormat(
-        "routing rule 2 does not support %d lists of dimension %d under %s",
-        centroids.GetRowCount(), centroids.dimension, GetMetricName(metric)));
+        "routing rule %d does not support %d lists of dimension %d under %s",
+        static_cast<int>(rule), centroids.GetRowCount(), centroids.dimension,
+        GetMetricName(metric)));
   }
   return std::shared_ptr<const RoutingModel>(
       new RoutingModel(std::make_unique<Contents>(metric, centroids, rule)));
@@ -241,20 +241,32 @@ std::vector<ListId> RoutingModel::RankLists(MatrixView queries,
   return contents_->selection_index.FindLists(queries, probe_count);
 }
 
-void RoutingModel::SortLists(std::span<Candidate> lists) const {
-  if (GetRule() == RoutingRule::kExact) {
-    SortByKey(lists);
-    return;
+std::vector<Candidate> RoutingModel::MeasureLists(
+    std::span<const float> query, std::span<const ListId> list_ids) const {
+  std::vector<Candidate> lists(list_ids.size());
+  if (const auto* index = contents_->selection_index.GetQuantizedIndex()) {
+    // Its selection is already in order.
+    const std::vector<double> distances =
+        index->EstimateDistances(query, list_ids);
+    double key = 0;
+    for (size_t i = 0; i < lists.size(); ++i) {
+      key = std::max(key, distances[i]);
+      lists[i] = {.key = key, .id = list_ids[i]};
+    }
+    return lists;
   }
-  for (size_t begin = 0; begin < lists.size();) {
-    const size_t end =
-        std::min(ShortlistIndex::GetTierEnd(begin), lists.size());
-    SortByKey(lists.subspan(begin, end - begin));
-    begin = end;
+  constexpr size_t kPrefetchDistance = 4;
+  const MatrixView centroids = GetCentroids();
+  for (size_t i = 0; i < lists.size(); ++i) {
+    const ListId upcoming_id =
+        list_ids[std::min(i + kPrefetchDistance, lists.size() - 1)];
+    lists[i] = {.key = ComputeDistanceAndPrefetch(
+                    GetMetric(), query, centroids.GetRow(list_ids[i]),
+                    centroids.GetRow(upcoming_id).data()),
+                .id = list_ids[i]};
   }
-  for (size_t i = 1; i < lists.size(); ++i) {
-    lists[i].key = std::max(lists[i].key, lists[i - 1].key);
-  }
+  SortByKey(lists);
+  return lists;
 }
 
 std::vector<ListId> RoutingModel::AssignLists(MatrixView rows) const {

@@ -37,8 +37,10 @@ absl::Status ValidateRoutingVectors(Metric metric, MatrixView vectors,
 // How a query ranks the lists. The values appear in files. A rule includes the
 // summation order of ComputeDistance, and any change needs a new value.
 enum class RoutingRule : uint8_t {
-  kExact = 1,      // By (canonical distance, list ID).
-  kShortlist = 2,  // Nearly so; see shortlist_index.h.
+  kExact = 1,  // By (canonical distance, list ID).
+  // Nearly so; see quantized_index.h.
+  kShortlist = 2,
+  kQuantized = 3,
 };
 
 // Returns the fastest rule that is accurate for these trained, valid centroids.
@@ -80,9 +82,10 @@ class RoutingModel {
   // The same in exact order, which takes longer.
   std::vector<ListId> RankLists(MatrixView queries, size_t probe_count) const;
 
-  // Sorts a result of SelectLists, with the canonical distances as keys, into
-  // that order. Then raises each key to at least that of its predecessor.
-  void SortLists(std::span<Candidate> lists) const;
+  // Returns a result of SelectLists for `query` in that order. The keys ascend:
+  // they are the distances under kExact, and otherwise estimates of them.
+  std::vector<Candidate> MeasureLists(std::span<const float> query,
+                                      std::span<const ListId> list_ids) const;
 
   // Returns the list that stores each row. Under kL2 and kCosine it equals
   // SelectLists(rows, 1); under kDot it is the first by (L2 distance, list ID).

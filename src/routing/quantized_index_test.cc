@@ -1,6 +1,8 @@
-#include "routing/shortlist_index.h"
+#include "routing/quantized_index.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <random>
 #include <set>
 
@@ -9,7 +11,7 @@
 #include "base/test_support.h"
 #include "kernels/exact_search.h"
 #include "kernels/test_support.h"
-#include "routing/routing_model.h"
+#include "routing/clustering.h"
 
 namespace sivf {
 namespace {
@@ -30,58 +32,68 @@ std::vector<float> GenerateRows(size_t row_count, uint64_t seed) {
   return values;
 }
 
-// Follows the definition of the rule, from all scores and distances.
-std::vector<uint32_t> RankByDefinition(Metric metric, const SignSketch& sketch,
-                                       MatrixView centroids, MatrixView query) {
-  std::vector<float> scores(sketch.GetScoreCount());
-  sketch.ScoreRows(query, scores.data());
-  std::vector<std::pair<float, uint32_t>> by_score;
-  for (uint32_t i = 0; i < kListCount; ++i) by_score.emplace_back(scores[i], i);
-  std::ranges::sort(by_score);
-  std::set<std::pair<double, uint32_t>> shortlist;
-  std::vector<uint32_t> ranking;
+constexpr std::array kRules = {RoutingRule::kQuantized,
+                               RoutingRule::kShortlist};
+
+// Follows the definition of the index's rule, from all scores.
+std::vector<ListId> RankByDefinition(const QuantizedIndex& index,
+                                     const SignSketch& sketch,
+                                     MatrixView query) {
+  std::vector<float> sketch_scores(sketch.GetScoreCount());
+  sketch.ScoreRows(query, sketch_scores.data());
+  std::vector<ListId> by_sketch = ListAllRows(kListCount);
+  const std::vector<float> scores = index.ScoreLists(query.values, by_sketch);
+  std::ranges::sort(by_sketch, {}, [&](ListId list_id) {
+    return std::pair(sketch_scores[list_id], list_id);
+  });
+  std::set<std::pair<float, ListId>> shortlist;
+  std::vector<ListId> ranking;
   for (size_t added_count = 0; ranking.size() < kListCount;) {
-    const size_t size =
-        ranking.empty()
-            ? 128
-            : (2 * ShortlistIndex::GetTierEnd(ranking.size())) + 128;
+    const size_t tier_end =
+        std::max<size_t>(256, std::bit_ceil(ranking.size() + 1));
+    size_t size = ranking.empty() ? 128 : (2 * tier_end) + 128;
+    if (index.GetRule() == RoutingRule::kQuantized) size = kListCount;
     for (; added_count < std::min(size, kListCount); ++added_count) {
-      const uint32_t list_id = by_score[added_count].second;
-      shortlist.emplace(
-          ComputeDistance(metric, query.values, centroids.GetRow(list_id)),
-          list_id);
+      shortlist.emplace(scores[by_sketch[added_count]], by_sketch[added_count]);
     }
-    ranking.push_back(shortlist.extract(shortlist.begin()).value().second);
+    ranking.push_back(shortlist.begin()->second);
+    shortlist.erase(shortlist.begin());
   }
   return ranking;
 }
 
-void VerifyRankings(Metric metric, MatrixView centroids, MatrixView queries) {
-  const ShortlistIndex index(metric, centroids);
-  const SignSketch sketch(metric, centroids);
-  std::vector<std::vector<uint32_t>> rankings;
-  for (size_t i = 0; i < queries.GetRowCount(); ++i) {
-    rankings.push_back(
-        RankByDefinition(metric, sketch, centroids, queries.GetRows(i, 1)));
+void VerifyRankings(const QuantizedIndex& index, const SignSketch& sketch,
+                    MatrixView queries) {
+  std::vector<std::vector<ListId>> rankings(queries.GetRowCount());
+  for (size_t i = 0; i < rankings.size(); ++i) {
+    rankings[i] = RankByDefinition(index, sketch, queries.GetRows(i, 1));
   }
   for (const InstructionSet instruction_set : GetSupportedInstructionSets()) {
     SetInstructionSet(instruction_set);
     for (const size_t count : {1, 2, 256, 257, 600, int{kListCount}}) {
-      std::vector<uint32_t> expected;
-      for (const std::vector<uint32_t>& ranking : rankings) {
+      std::vector<ListId> expected;
+      for (const std::vector<ListId>& ranking : rankings) {
         expected.insert(expected.end(), ranking.begin(),
                         ranking.begin() + count);
       }
       EXPECT_TRUE(index.FindLists(queries, count) == expected)
+          << "rule " << static_cast<int>(index.GetRule()) << ", "
           << GetInstructionSetName(instruction_set) << ", count " << count;
     }
   }
 }
 
-TEST(ShortlistIndexTest, FollowsTheRuleOnEveryInstructionSet) {
+void VerifyRankings(Metric metric, MatrixView centroids, MatrixView queries) {
+  const SignSketch sketch(metric, centroids);
+  for (const RoutingRule rule : kRules) {
+    VerifyRankings(QuantizedIndex(metric, centroids, rule), sketch, queries);
+  }
+}
+
+TEST(QuantizedIndexTest, FollowsTheRuleOnEveryInstructionSet) {
   const std::vector<float> centroids = GenerateRows(kListCount, 1);
   std::vector<float> queries = GenerateRows(kQueryCount, 2);
-  // Extreme queries, and one that equals a list without screen codes.
+  // Extreme queries, and one that equals a list of the incomplete block.
   std::fill_n(queries.begin(), kDimension, 3e38F);
   std::fill_n(&queries[kDimension], kDimension, 1e-44F);
   queries.insert(queries.end(), centroids.end() - kDimension, centroids.end());
@@ -90,7 +102,7 @@ TEST(ShortlistIndexTest, FollowsTheRuleOnEveryInstructionSet) {
   }
 }
 
-TEST(ShortlistIndexTest, FollowsTheRuleForEqualAndHugeCentroids) {
+TEST(QuantizedIndexTest, FollowsTheRuleForEqualAndHugeCentroids) {
   const std::vector<float> queries = GenerateRows(2, 2);
   std::vector<float> centroids(kListCount * kDimension, 3e38F);
   std::fill_n(centroids.begin(), 100 * kDimension, -3e38F);
@@ -98,14 +110,23 @@ TEST(ShortlistIndexTest, FollowsTheRuleForEqualAndHugeCentroids) {
   VerifyRankings(Metric::kL2, {centroids, kDimension}, {queries, kDimension});
 }
 
-TEST(ShortlistIndexTest, IsNotChosenForClustersThatAreFarApart) {
+TEST(QuantizedIndexTest, IsNotChosenForClustersThatAreFarApart) {
   std::vector<float> values = GenerateRows(kListCount, 1);
   for (size_t i = 0; i < values.size() / 4; ++i) values[i] += 1e5F;
   EXPECT_EQ(ChooseRoutingRule(Metric::kL2, {values, kDimension}),
             RoutingRule::kExact);
 }
 
-TEST(ShortlistIndexTest, ModelKeepsItsRuleAndFindsTheNearestLists) {
+TEST(QuantizedIndexTest, IsNotChosenBesideAHugeCentroid) {
+  std::vector<float> values = GenerateRows(1100, 1);
+  EXPECT_EQ(ChooseRoutingRule(Metric::kL2, {values, kDimension}),
+            RoutingRule::kQuantized);
+  values.back() = 1e30F;
+  EXPECT_EQ(ChooseRoutingRule(Metric::kL2, {values, kDimension}),
+            RoutingRule::kExact);
+}
+
+TEST(QuantizedIndexTest, ModelKeepsItsRuleAndFindsTheNearestLists) {
   constexpr size_t kProbeCount = 300;
   const std::vector<float> values = GenerateRows(kListCount, 1);
   const MatrixView centroids = {values, kDimension};
@@ -125,13 +146,11 @@ TEST(ShortlistIndexTest, ModelKeepsItsRuleAndFindsTheNearestLists) {
   size_t found_count = 0;
   for (size_t i = 0; i < queries.GetRowCount(); ++i) {
     const MatrixView query = queries.GetRows(i, 1);
-    std::vector<Candidate> lists;
-    for (const ListId list_id : model->SelectLists(query, kProbeCount)) {
-      lists.push_back({.key = ComputeDistance(Metric::kL2, query.values,
-                                              centroids.GetRow(list_id)),
-                       .id = list_id});
-    }
-    model->SortLists(lists);
+    const std::vector<Candidate> lists = model->MeasureLists(
+        query.values, model->SelectLists(query, kProbeCount));
+    const double distance = ComputeDistance(Metric::kL2, query.values,
+                                            centroids.GetRow(lists[9].id));
+    EXPECT_NEAR(lists[9].key, distance, 0.05 * distance);
     const std::vector<ListId> ranking = model->RankLists(query, kProbeCount);
     EXPECT_TRUE(std::ranges::equal(lists, ranking, {}, &Candidate::id));
     EXPECT_TRUE(std::ranges::is_sorted(lists, {}, &Candidate::key));
@@ -144,7 +163,7 @@ TEST(ShortlistIndexTest, ModelKeepsItsRuleAndFindsTheNearestLists) {
 }
 
 // Stored rows were assigned by these scores, so no release may change them.
-TEST(ShortlistIndexTest, SketchScoresHaveTheBitsOfRule2) {
+TEST(QuantizedIndexTest, ScoresHaveTheBitsOfTheRules) {
   const std::vector<float> centroids = GenerateRows(kListCount, 1);
   const std::vector<float> query = GenerateRows(1, 2);
   std::string bytes;
@@ -153,12 +172,15 @@ TEST(ShortlistIndexTest, SketchScoresHaveTheBitsOfRule2) {
     std::vector<float> scores(sketch.GetScoreCount());
     sketch.ScoreRows({query, kDimension}, scores.data());
     bytes.append(ViewAsBytes(scores));
+    const QuantizedIndex index(metric, {centroids, kDimension},
+                               RoutingRule::kQuantized);
+    bytes.append(ViewAsBytes(index.ScoreLists(query, ListAllRows(kListCount))));
   }
   EXPECT_EQ(ComputeSha256(bytes),
-            "8cebb216eb382ff9d6c2959da419b9e31a7cdd960bececdc9712f5c2998461d5");
+            "0267f21b3015fe6db6fe661b79cbc0ea83be2669e3e9e485c95bda1a00b74ff0");
 }
 
-TEST(ShortlistIndexTest, ModelRefusesTheRuleForFewLists) {
+TEST(QuantizedIndexTest, ModelRefusesTheRuleForFewLists) {
   const std::vector<float> values = GenerateRows(300, 1);
   EXPECT_TRUE(absl::IsInvalidArgument(
       RoutingModel::Create(Metric::kL2, {values, kDimension},
