@@ -1,4 +1,4 @@
-# Routing through a shortlist
+# Routing by codes
 
 **Problem.** Exact routing reads one byte per component of every centroid: 50 MB for 65,536 lists of 768 dimensions. The goal for one query is 0.3 ms. No proven bound from
 a projection discards enough of such centroids, so only an approximate rule can reach it.
@@ -23,29 +23,38 @@ With AVX2 a table look-up costs the same as a population count, so the query kee
 ## Tiers
 
 Callers need a shorter ranking to be a prefix of a longer one, and a stored vector to find its list first. One shortlist for all counts would make assignment slow and cap
-the recall. So shortlists grow with the rank, in the tiers of `shortlist_index.h`, and what one misses appears in the next. Distances are then not quite monotonic, so
+the recall. So shortlists grow with the rank, in the tiers of `quantized_index.h`, and what one misses appears in the next. Distances are then not quite monotonic, so
 the probe rule gets their running maximum.
 
-Each tier's boundary is exact, which reads about 3 KB for each list near it. Tiers that ended at 64, 128 and 256 took 354 and 424 µs for 256 lists on the two smaller models below, and one
-that ends at 256 takes 271 and 241.
+## No float32 centroids
 
-Signs cannot tell apart the lists of a tight cluster far from the center. A training therefore checks the shortlists of 1,024 centroids, and otherwise keeps rule 1. The check depends
-only on the centroids, so a restore chooses the same rule.
+The first version ranked each tier by the canonical distance. Every list near a tier's boundary then cost 3 KB, a quarter of the profile. Tiers that ended at 64, 128 and 256 took 354 and 424 µs for 256 of
+16,384 and 8,192 lists, and one that ends at 256 took 271 and 241. The probe rule then read the centroid of every ranked list again. In a profile of four nodes with 400,000 rows, that alone was 207 of the query threads' 1,300 µs per query.
+
+So the int8 score itself now defines the order, and gives the probe rule its distances. Query codes stay within ±64, which makes the scores equal on every instruction set. Rule 3 is that order over
+all lists, from 512 lists. Rule 2 adds the shortlists, from 4,096.
+
+Codes cannot tell apart the lists of a tight cluster far from the center. A training therefore checks the neighbors of 1,024 centroids against an exact search, and falls back to the next more exact rule. The check depends
+only on the centroids, so a restore chooses the same rule. **A check by the proven bounds was too strict:** it refused the model of real image patches below.
 
 ## Result
 
-CPU µs on one virtual core of a Sapphire Rapids machine at a load of 50 to 200, as rule 2 / rule 1. Single runs; four runs at 65,536 lists differed by up to 20%. Queries are single, and rows come in batches.
+CPU µs on one virtual core of a Sapphire Rapids machine at a load of about 90, as the new rule / rule 1. Cells are medians of three alternating runs. Queries are single and include the distances for the probe rule. Rows come in batches.
 
-| Lists | Set | Assignment | 64 lists | 256 lists | Nearest 1, 64, 256 found at those ranks |
-|---|---|---|---|---|---|
-| 8,192, real image patches | AVX2 | 48 / 141 | 148 / 481 | 241 / 554 | 0.997, 0.9999, 0.990 |
-| | AVX-512 | 39 / 44 | 132 / 347 | 209 / 446 | |
-| 16,384, `embedding` | AVX2 | 64 / 112 | 170 / 926 | 271 / 1,148 | 1, 0.9999, 0.980 |
-| | AVX-512 | 51 / 52 | 154 / 708 | 267 / 975 | |
-| 65,536, `embedding`, from 16 rows per list | AVX2 | 162 / 392 | 387 / 5,103 | 473 / 6,969 | 1, 0.9985, 0.955 |
-| | AVX-512 | 132 / 186 | 344 / 3,269 | 381 / 3,727 | |
+| Lists | Rule | Set | Assignment | 64 lists | 256 lists | Nearest 1, 64, 256 found within as many ranks |
+|---|---|---|---|---|---|---|
+| 1,732, `embedding` | 3 | AVX2 | 28 / 29 | 64 / 115 | 95 / 250 | 0.989, 0.997, 0.997 |
+| | | AVX-512 | 11 / 10 | 41 / 82 | 68 / 194 | |
+| 8,192, real image patches | 2 | AVX2 | 47 / 142 | 125 / 545 | 142 / 763 | 0.986, 0.990, 0.987 |
+| | | AVX-512 | 39 / 47 | 91 / 459 | 114 / 654 | |
+| 16,384, `embedding` | 2 | AVX2 | 61 / 109 | 135 / 955 | 156 / 1,217 | 0.995, 0.996, 0.980 |
+| | | AVX-512 | 52 / 53 | 118 / 743 | 136 / 1,022 | |
+| 65,536 untrained rows of `embedding` | 2 | AVX2 | 170 / 874 | 320 / 3,716 | 342 / 3,610 | 0.996, 0.987, 0.911 |
+| | | AVX-512 | 136 / 267 | 272 / 2,373 | 283 / 2,706 | |
 
-**The goal is missed on this machine.** At 65,536 lists the scan of the signs has 36% of a query and 62% of an assignment, and is bound by its 7 instructions per list. The screen
-of the shortlist has 20% of a query, and float32 centroids 14%. Prefetching the signs gained about 10% in assignment, and nothing for single queries. Sharing the unpacked signs among a pass's four queries is untried.
+The last model serves only for the time. On a trained one of that size, rule 1 assigned a row in 392 and 186 µs, and the first version found 1, 0.9985 and 0.955.
 
-Models under 4,096 lists or 256 dimensions, and those under `dot`, keep rule 1.
+**The goal of 0.3 ms is met with AVX-512, and missed by a tenth with AVX2.** At 65,536 lists the scan of the signs is most of an assignment, and is bound by its 7 instructions per list. Prefetching the signs
+gained about 10% in assignment, and nothing for single queries. Sharing the unpacked signs among a pass's four queries is untried. The effect of the new order on probed rows at equal recall was not measured.
+
+Supplied centroids, models under 512 lists or 256 dimensions, and those under `dot` keep rule 1.

@@ -34,7 +34,7 @@ def test_nodes_train_it_together_and_it_routes_like_a_small_one(start_cluster, t
         per_segment = collection.search_batch(queries, k=50, routing="per_segment", **options)
         assert list(map(get_hits, per_segment)) == list(map(get_hits, shared))
 
-    # Supplied centroids have rule 1, and so another fingerprint.
+    # The fingerprint includes the rule, which for supplied centroids would be 1.
     restored = cluster.get_collection("restored")
     run_client_command("backup", collection, tmp_path / "backup")
     run_client_command("restore", restored, tmp_path / "backup")

@@ -1,6 +1,5 @@
 #include "fitting/study_search.h"
 
-#include <numeric>
 #include <utility>
 
 namespace sivf {

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <utility>
 
+#include "kernels/exact_search.h"
 #include "kernels/instruction_set.h"
 #include "kernels/lanes.h"
 #include "kernels/rank_limit.h"
@@ -31,16 +32,12 @@ constexpr size_t kSketchPassQueries = 4;
 // A limit on the scores comes from this many minima per selected list.
 constexpr size_t kMinimaPerList = 3;
 
-// Accuracy is checked on the neighbors of some centroids, of which 1 / the
-// divisor may fail.
+// An accurate index finds the nearest neighbors of some centroids: nearly all
+// on average, and at least half for all but 1 / the divisor of the centroids.
 constexpr size_t kMaxCheckedCentroidCount = 1024;
 constexpr size_t kCheckedNeighborCount = 9;  // The centroid itself is one.
-constexpr size_t kToleratedFailureDivisor = 256;
-// Of the proven bounds of the last neighbor's separation. The usual error is
-// smaller by the square root of the dimension.
-constexpr double kMaxBoundRatio = 1.5;
-// The share of the neighbors that are in their centroid's first shortlist.
 constexpr double kMinMeanCoverage = 0.97;
+constexpr size_t kToleratedFailureDivisor = 256;
 
 size_t GetTierEnd(size_t rank) {
   return rank == 0 ? 1 : std::max(kSecondTierEnd, std::bit_ceil(rank + 1));
@@ -123,8 +120,6 @@ bool QuantizedIndex::Supports(Metric metric, MatrixView centroids,
 std::unique_ptr<const QuantizedIndex> QuantizedIndex::CreateIfAccurate(
     Metric metric, MatrixView centroids) {
   if (!Supports(metric, centroids, RoutingRule::kQuantized)) return nullptr;
-  auto index = std::make_unique<QuantizedIndex>(metric, centroids,
-                                                RoutingRule::kQuantized);
   std::vector<uint32_t> checked_ids(
       std::min(kMaxCheckedCentroidCount, centroids.GetRowCount()));
   for (size_t i = 0; i < checked_ids.size(); ++i) {
@@ -133,49 +128,40 @@ std::unique_ptr<const QuantizedIndex> QuantizedIndex::CreateIfAccurate(
   const std::vector<float> values = GatherRows(centroids, checked_ids);
   const MatrixView queries = {values, centroids.dimension};
   const std::vector<ListId> neighbors =
-      index->FindLists(queries, kCheckedNeighborCount);
-  if (!index->AreScoresAccurate(queries, neighbors)) return nullptr;
-  if (!Supports(metric, centroids, RoutingRule::kShortlist)) return index;
-  auto shortlist_index = std::make_unique<QuantizedIndex>(
-      metric, centroids, RoutingRule::kShortlist);
-  if (!shortlist_index->AreShortlistsAccurate(queries, neighbors)) return index;
-  return shortlist_index;
-}
-
-bool QuantizedIndex::AreScoresAccurate(
-    MatrixView queries, std::span<const ListId> neighbors) const {
-  size_t failure_count = 0;
-  for (size_t i = 0; i < queries.GetRowCount(); ++i) {
-    const EncodedQuery query = EncodeQuery(queries.GetRow(i));
-    // A centroid beyond the range of the codes is first for every query.
-    const std::vector<ScreenedRow> rows = ScreenLists(
-        query,
-        neighbors.subspan(i * kCheckedNeighborCount, kCheckedNeighborCount));
-    if (!std::isfinite(rows.front().score)) return false;
-    const auto [lower, upper] =
-        query.bounds.BoundSeparation(rows.back().score, rows.back().radius);
-    failure_count += upper <= kMaxBoundRatio * lower ? 0 : 1;
+      ExactIndex(metric, centroids)
+          .FindNearestRows(queries, kCheckedNeighborCount,
+                           RowOrder::kApproximate);
+  for (const RoutingRule rule :
+       {RoutingRule::kShortlist, RoutingRule::kQuantized}) {
+    if (!Supports(metric, centroids, rule)) continue;
+    auto index = std::make_unique<QuantizedIndex>(metric, centroids, rule);
+    if (index->FindsNeighbors(queries, neighbors)) return index;
   }
-  return failure_count <= queries.GetRowCount() / kToleratedFailureDivisor;
+  return nullptr;
 }
 
-bool QuantizedIndex::AreShortlistsAccurate(
-    MatrixView queries, std::span<const ListId> neighbors) const {
-  std::vector<float> scores(sketch_->GetScoreCount());
-  size_t covered_count = 0;
+bool QuantizedIndex::FindsNeighbors(MatrixView queries,
+                                    std::span<const ListId> neighbors) const {
+  // A centroid beyond the range of the codes would be first for every query.
+  const std::vector<float> scores =
+      ScoreLists(queries.GetRow(0), ListAllRows(centroids_.GetRowCount()));
+  if (!std::isfinite(std::ranges::min(scores))) return false;
+  constexpr size_t kRankCount = 2 * kCheckedNeighborCount;
+  const std::vector<ListId> rankings = FindLists(queries, kRankCount);
+  size_t found_count = 0;
   size_t failure_count = 0;
   for (size_t i = 0; i < queries.GetRowCount(); ++i) {
-    sketch_->ScoreRows(queries.GetRows(i, 1), scores.data());
     size_t count = 0;
-    for (const ListId list_id : ChooseShortlist(scores, 1)) {
+    for (const ListId list_id :
+         std::span(rankings).subspan(i * kRankCount, kRankCount)) {
       count += std::ranges::count(
           neighbors.subspan(i * kCheckedNeighborCount, kCheckedNeighborCount),
           list_id);
     }
-    covered_count += count;
+    found_count += count;
     failure_count += 2 * count < kCheckedNeighborCount ? 1 : 0;
   }
-  return covered_count >= kMinMeanCoverage * neighbors.size() &&
+  return found_count >= kMinMeanCoverage * neighbors.size() &&
          failure_count <= queries.GetRowCount() / kToleratedFailureDivisor;
 }
 

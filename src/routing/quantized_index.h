@@ -75,11 +75,9 @@ class QuantizedIndex {
                                       size_t count) const;
   size_t GetShortlistSize(size_t rank) const;
 
-  // Both take some centroids, and their nearest lists under kQuantized.
-  bool AreScoresAccurate(MatrixView queries,
-                         std::span<const ListId> neighbors) const;
-  bool AreShortlistsAccurate(MatrixView queries,
-                             std::span<const ListId> neighbors) const;
+  // `neighbors` are the exact nearest lists of `queries`.
+  bool FindsNeighbors(MatrixView queries,
+                      std::span<const ListId> neighbors) const;
 
   const Metric metric_;
   const MatrixView centroids_;
