@@ -72,6 +72,17 @@ uint64_t CountAddedRows(const proto::Manifest& manifest) {
   return manifest.added_row_count() - manifest.calibration().added_row_count();
 }
 
+// Returns whether the rows of the first calibration have only been rewritten
+// since. A greater probe count then shows no drift.
+bool RepeatsFirstCalibration(const proto::Manifest& manifest) {
+  constexpr double kMaxChangedShare = 0.04;
+  const proto::Calibration& calibration = manifest.calibration();
+  const double max_change = kMaxChangedShare * calibration.row_count();
+  return calibration.probe_count() == calibration.first_probe_count() &&
+         CountAddedRows(manifest) <= max_change &&
+         CountUnmarkedRows(manifest) + max_change >= calibration.row_count();
+}
+
 using Levels = google::protobuf::RepeatedField<EffortLevel>;
 
 // Returns the levels of a new model of `list_count` lists.
@@ -108,7 +119,7 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
   calibration.DiscardUnknownFields();
   calibration.clear_margin();
   calibration.clear_replayed_margins();
-  if (!HasCurrentLevels(manifest)) {
+  if (!HasCurrentLevels(manifest) || RepeatsFirstCalibration(manifest)) {
     calibration.set_first_probe_count(fitted.typical_probe_count);
   }
   calibration.set_probe_count(fitted.typical_probe_count);

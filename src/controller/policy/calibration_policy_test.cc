@@ -90,6 +90,16 @@ TEST(CalibrationPolicyTest, UsesFewQueriesOnlyBeforeTheFirstShuffle) {
   EXPECT_EQ(ChooseCalibrationQueryCount(manifest, 4), 4000);
 }
 
+TEST(CalibrationPolicyTest, RewriteOfUnchangedRowsShowsNoDrift) {
+  proto::Manifest manifest = MakeTestManifest();
+  AddTestSegment(manifest, 100'000);
+  *manifest.mutable_calibration() = MakeCalibration(manifest, {{0}, {}, 90});
+  *manifest.mutable_calibration() = MakeCalibration(manifest, {{0}, {}, 146});
+  EXPECT_EQ(manifest.calibration().first_probe_count(), 146);
+  manifest.set_added_row_count(manifest.added_row_count() + 5000);
+  EXPECT_EQ(MakeCalibration(manifest, {{0}, {}, 300}).first_probe_count(), 146);
+}
+
 TEST(CalibrationPolicyTest, RecalibratesForAnotherTargetOrWithoutLevels) {
   proto::Manifest manifest = MakeTestManifest();
   AddTestSegment(manifest, 100'000);
