@@ -93,10 +93,11 @@ CalibrationResult MeasureLevels(const Scope& scope,
   if (IsNearlyExhaustive(manifest, fitted.typical_probe_count)) means = {};
   fitted.central_levels.resize(kBucketKs.size(),
                                means.empty() ? kAllListsLevel : 0);
-  for (const RowBatch& group : means) {
+  // The innermost group needs the most lists, and may spare the others.
+  for (size_t index = means.size(); index-- > 0;) {
     if (std::ranges::min(fitted.central_levels) >= kAllListsLevel) break;
     SIVF_CO_ASSIGN_OR_RETURN(const CalibrationTrials central_trials,
-                             co_await RunTrials(scope, group));
+                             co_await RunTrials(scope, means[index]));
     std::ranges::transform(FitBucketLevels(central_trials, target_recall,
                                            row_count, QueryType::kCentral),
                            fitted.central_levels, fitted.central_levels.begin(),
