@@ -52,7 +52,7 @@ def test_drain_names_the_abandoned_import_and_ends_with_its_cancellation(start_c
     collection.create(2)
     job_id = collection.post("imports")["job_id"]
     collection.client.call("PUT", f"/v1/jobs/{job_id}/parts/0", ROW_PART)
-    (part_path,) = cluster.list_files("n*/files/*/*.part")
+    _, part_path = sorted(cluster.list_files("n*/files/*/*.part"))
     holder_id = part_path.relative_to(cluster.directory).parts[0]
     endpoint = ["--endpoint", collection.client.endpoint]
 

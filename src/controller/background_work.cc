@@ -1,7 +1,6 @@
 #include "controller/background_work.h"
 
 #include <algorithm>
-#include <type_traits>
 #include <utility>
 
 #include "base/logging.h"
@@ -12,6 +11,7 @@
 #include "controller/procedures/merge.h"
 #include "controller/procedures/move.h"
 #include "controller/procedures/shuffle.h"
+#include "controller/steps/planning.h"
 #include "controller/steps/transaction.h"
 #include "metadata/manifest.h"
 
@@ -40,13 +40,8 @@ const TailSnapshot& GetTail(const Term& term) {
   return term.GetCollection()->GetLatestSnapshot().tail;
 }
 
-// Yields `plan()`, which must read only its caller's local variables.
-template <typename Plan>
-Task<std::invoke_result_t<Plan>> RunPolicy(Term& term, Plan plan) {
-  if (term.GetManifest()->segments_size() <= kMaxInlinePlanningSegmentCount) {
-    co_return plan();
-  }
-  co_return co_await RunOn(term.GetLoop(), term.GetContext().executor, plan);
+bool IsReserved(Term& term, SegmentId segment_id) {
+  return segment_id <= term.GetRewriteState().max_reserved_segment_id;
 }
 
 // A drain fences the log with a ReportRestart, so the view then shows it.
@@ -80,6 +75,8 @@ Task<absl::Status> TailFlusher::operator()(Term& term) {
     absorbed_ids = SelectAbsorbedSegments(
         *manifest, tail.live_row_count,
         [&](const NodeId& node_id) { return term.GetNodes().IsLive(node_id); });
+    std::erase_if(absorbed_ids,
+                  [&](SegmentId id) { return IsReserved(term, id); });
   }
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockTail(term, std::move(absorbed_ids)));
@@ -149,14 +146,18 @@ Task<absl::Status> SegmentMerger::operator()(Term& term) {
     co_return status;
   }
   if (manifest == idle_manifest_) co_return absl::OkStatus();
-  std::vector<Segments> merges =
-      co_await RunPolicy(term, [&] { return PlanMerges(*manifest); });
+  std::vector<Segments> merges = co_await RunPlanning(
+      term, manifest->segments_size(), [&] { return PlanMerges(*manifest); });
+  std::erase_if(merges, [&](const Segments& inputs) {
+    return IsReserved(term, std::ranges::min(GetSegmentIds(inputs)));
+  });
   if (merges.empty()) {
     idle_manifest_ = manifest;
     co_return absl::OkStatus();
   }
   const absl::Status status = co_await MergeSegments(term, std::move(merges));
-  if (absl::IsResourceExhausted(status)) {
+  if (absl::IsResourceExhausted(status) &&
+      term.GetRewriteState().max_reserved_segment_id == 0) {
     SIVF_CO_RETURN_IF_ERROR(co_await AbortOrphanedTransactions(term));
     SIVF_CO_RETURN_IF_ERROR(co_await ReclaimSegments(
         term, SelectReclaimableSegments(*term.GetManifest())));
@@ -173,16 +174,18 @@ Task<absl::Status> SegmentMover::operator()(Term& term) {
   std::erase_if(failure_times_, [&](const auto& entry) {
     return FindSegment(*manifest, entry.first) == nullptr;
   });
-  std::vector<SegmentMove> moves =
-      co_await RunPolicy(term, [&, failure_times = failure_times_] {
+  std::vector<SegmentMove> moves = co_await RunPlanning(
+      term, manifest->segments_size(), [&, failure_times = failure_times_] {
         return PlanRepairs(*manifest, workers, failure_times);
       });
   const bool is_repair = !moves.empty();
+  term.GetRewriteState().is_repair_pending = is_repair;
   const MonotonicTime now = term.GetLoop().GetTime();
   if (moves.empty() && now >= next_rebalancing_time_ &&
       FindNextJob(*manifest) == nullptr) {
-    moves = co_await RunPolicy(
-        term, [&] { return PlanRebalancing(*manifest, workers); });
+    moves = co_await RunPlanning(term, manifest->segments_size(), [&] {
+      return PlanRebalancing(*manifest, workers);
+    });
     if (moves.empty()) next_rebalancing_time_ = now + kRebalancingInterval;
   }
   if (moves.empty()) co_return absl::OkStatus();
@@ -193,6 +196,7 @@ Task<absl::Status> SegmentMover::operator()(Term& term) {
       .record_failure = [&](SegmentId id) { failure_times_[id] = now; }};
   const absl::Status status =
       co_await MoveSegments(term, std::move(moves), options);
+  if (!status.ok()) term.GetRewriteState().is_repair_pending = false;
   was_repair_aborted_ = is_repair && absl::IsAborted(status);
   co_return status;
 }

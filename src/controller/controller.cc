@@ -110,7 +110,8 @@ class ControllerImpl final : public Controller {
                  directory,
                  nodes_,
                  std::move(run_trials),
-                 node.background_executor},
+                 node.background_executor,
+                 options.min_rewrite_step_bytes},
         recall_(context_, registry),
         balancer_(node.loop),
         view_changed_(node.loop) {

@@ -20,6 +20,9 @@ struct ControllerOptions {
   Duration repair_delay = 60s;
   // Of each collection that this node claims. Only tests change them.
   proto::StateLimits state_limits = GetDefaultStateLimits();
+  // A step of a rewrite may replace this many bytes of segments even if that is
+  // over a tenth of the collection. Only tests change it.
+  uint64_t min_rewrite_step_bytes = uint64_t{256} << 20;
 };
 
 // Searches for the queries of `batch` at kTrialLevels.

@@ -54,13 +54,23 @@ std::vector<LogIndex> FindBlockingTransactions(const Snapshot& snapshot) {
   return transaction_ids;
 }
 
-// Another attempt of the job would fill the history again, so the job fails.
+// A rewrite repeats its step with fewer segments. Another attempt of an import
+// would fill the history again, so an import fails.
 Task<absl::Status> EndBlockingTransaction(Term& term, LogIndex transaction_id) {
-  const auto& job_ids = term.GetTransactions().job_ids;
-  if (const auto entry = job_ids.find(transaction_id);
-      entry != job_ids.end() && entry->second != 0) {
+  Term::TransactionTable& table = term.GetTransactions();
+  if (table.history_exempt_ids.contains(transaction_id)) {
+    co_return absl::OkStatus();
+  }
+  const proto::Job* job = nullptr;
+  const auto manifest = term.GetManifest();
+  if (const auto entry = table.job_ids.find(transaction_id);
+      entry != table.job_ids.end()) {
+    table.history_aborted_ids.insert(transaction_id);
+    job = FindJob(*manifest, entry->second);
+  }
+  if (job != nullptr && job->kind() == proto::Job::IMPORT) {
     SIVF_CO_RETURN_IF_ERROR(co_await FinishJob(
-        term, entry->second,
+        term, job->job_id(),
         absl::ResourceExhaustedError(absl::StrFormat(
             "the job kept the change history from being trimmed until that "
             "neared its limit of %d changes; repeat it at a lower write rate",

@@ -148,7 +148,12 @@ Task<absl::Status> JobExecutor::operator()(Term& term) {
     co_return co_await UpdateCalibration({.term = term, .yields_to_jobs = true},
                                          kBackgroundAddedShare);
   }
+  const uint64_t step_count = term.GetRewriteState().committed_step_count;
   absl::Status status = co_await RunJob(term, *job);
+  // Only failures without progress in between add up.
+  if (term.GetRewriteState().committed_step_count > step_count) {
+    failing_job_id_ = 0;
+  }
   term.GetJobProgress().clear();
   if (!status.ok() && !IsPermanent(status)) {
     if (!term.IsActive() ||

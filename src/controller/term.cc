@@ -66,7 +66,10 @@ absl::Status Scope::CheckActive() const {
 }
 
 void Scope::ReportProgress(std::string progress) const {
-  if (job_id != 0) term.GetJobProgress() = std::move(progress);
+  if (job_id != 0) {
+    term.GetJobProgress() =
+        std::move(progress.insert(0, term.GetRewriteState().step_label));
+  }
 }
 
 }  // namespace sivf

@@ -27,6 +27,7 @@ struct ControllerContext {
   NodeTracker& nodes;
   TrialFunction run_trials;
   Executor& executor;  // For planning that would stall the loop.
+  uint64_t min_rewrite_step_bytes = 0;  // See ControllerOptions.
   // The batches of different collections' calibrations take turns.
   Semaphore calibration_turn{loop, 1};
   // A worker's memory holds the centroids of one distributed training.
@@ -77,8 +78,22 @@ class Term {
     bool has_urgent_fold = false;
     // The other background transactions that a job waits for.
     std::set<LogIndex> unpreemptible_ids;
+    // These stay open even if the change history fills, which delays writes.
+    std::set<LogIndex> history_exempt_ids;
+    // These were aborted because it filled.
+    std::set<LogIndex> history_aborted_ids;
   };
   TransactionTable& GetTransactions() { return transactions_; }
+
+  // What a rewrite in steps and the other activities know of each other.
+  struct RewriteState {
+    SegmentId max_reserved_segment_id = 0;  // See SegmentReservation.
+    // Set while repair has work and its last attempt has not failed.
+    bool is_repair_pending = false;
+    uint64_t committed_step_count = 0;  // Of all jobs.
+    std::string step_label;             // Precedes the job's progress.
+  };
+  RewriteState& GetRewriteState() { return rewrite_state_; }
 
   // The running job's current step, which is published periodically.
   std::string& GetJobProgress() { return job_progress_; }
@@ -95,6 +110,7 @@ class Term {
   LogIndex refreshed_restart_index_ = 0;
   LogIndex address_index_ = 0;
   TransactionTable transactions_;
+  RewriteState rewrite_state_;
   std::string job_progress_;
   int timeout_factor_ = 1;
 };
@@ -120,6 +136,8 @@ struct Scope {
   bool reclaims_space = false;
   // A worker whose disk stays full is left out if two copies remain.
   bool allows_fewer_holders = false;
+  // If set, returns whether to give up a call to a node after the given time.
+  std::function<bool(const NodeId&, Duration)> abandons_call;
 };
 
 }  // namespace sivf

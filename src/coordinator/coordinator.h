@@ -11,6 +11,7 @@
 #include "base/memory_budget.h"
 #include "cluster/cluster_directory.h"
 #include "coordinator/admin/address_check.h"
+#include "coordinator/admin/part_staging.h"
 #include "coordinator/admission/tail_budget.h"
 #include "coordinator/admission/tail_pass_queue.h"
 #include "coordinator/fanout/fanout_driver.h"
@@ -316,6 +317,7 @@ class Coordinator final : public Service {
   const MemoryBudget get_budget_;
   const MemoryBudget upsert_budget_;
   TailBudget tail_budget_;
+  PartLogger part_logger_{context_.loop};
   TailPassQueue tail_passes_{context_.loop, context_.query_executor};
   CoordinatorMetrics metrics_;
   FanoutDriver fanout_;

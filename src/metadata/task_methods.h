@@ -22,6 +22,20 @@ inline constexpr Method<proto::BuildSegmentsRequest,
                         proto::BuildSegmentsResponse>
     kBuildSegments{{112, TrafficClass::kBulk}};
 
+inline constexpr Method<proto::PartitionRowsRequest,
+                        proto::PartitionRowsResponse>
+    kPartitionRows{{170, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::ListRunsRequest, proto::RunSet> kListRuns{
+    {171, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::JoinRunIdsRequest, proto::JoinRunIdsResponse>
+    kJoinRunIds{{172, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::FindSegmentsWithIdsRequest,
+                        proto::FindSegmentsWithIdsResponse>
+    kFindSegmentsWithIds{{175, TrafficClass::kBulk}};
+
 inline constexpr Method<proto::InstallFilesRequest, proto::InstallFilesResponse>
     kInstallFiles{{113, TrafficClass::kBulk}};
 

@@ -390,7 +390,7 @@ TEST(HistoryLimitTest, RefusesWritesWhileFoldsStallAndThenResumes) {
   collection.VerifyRows();
 }
 
-TEST(HistoryLimitTest, FailsAJobThatLocksTheSegmentsUntilTheHistoryIsFull) {
+TEST(HistoryLimitTest, RepeatsAStepThatLocksSegmentsUntilTheHistoryIsFull) {
   MaintainedCollection collection(MakeOptions());
   SimulatedNodes& nodes = collection.GetNodes();
   collection.UpsertRows(0, 3000);
@@ -400,16 +400,26 @@ TEST(HistoryLimitTest, FailsAJobThatLocksTheSegmentsUntilTheHistoryIsFull) {
   const auto job_id = collection.Call(&Service::StartTraining, kName, 0);
   ASSERT_TRUE(collection.WaitForManifest(
       [](const proto::Manifest& manifest) {
-        return IsSegmentLocked(manifest, manifest.segments(0).segment_id());
+        return manifest.jobs().rbegin()->progress().starts_with("building");
       },
-      1min));
+      10min));
+  const LogIndex step_id =
+      collection.GetManifest().transactions(0).transaction_id();
+  const std::string old_fingerprint =
+      collection.GetManifest().current_fingerprint();
   FillHistory(collection);
 
-  EXPECT_THAT(collection.WaitForJob(job_id),
-              IsError(absl::StatusCode::kResourceExhausted, "change history"));
+  ASSERT_TRUE(collection.WaitForManifest(
+      [&](const proto::Manifest& manifest) {
+        return FindTransaction(manifest, step_id) == nullptr;
+      },
+      15s));
+  EXPECT_EQ(collection.GetManifest().current_fingerprint(), old_fingerprint);
   nodes.GetExecutorDelays().background = delay;
   nodes.RunFor(30s);
   collection.DeleteRows(0, 100);
+  EXPECT_OK(collection.WaitForJob(job_id));
+  EXPECT_NE(collection.GetManifest().current_fingerprint(), old_fingerprint);
   collection.VerifyRows();
 }
 

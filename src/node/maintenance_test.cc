@@ -7,6 +7,8 @@
 #include <vector>
 
 #include "controller/policy/compaction_policy.h"
+#include "controller/policy/placement.h"
+#include "metadata/import_parts.h"
 #include "metadata/manifest.h"
 #include "metadata/probe_inputs.h"
 #include "node/maintained_collection.h"
@@ -216,22 +218,45 @@ TEST(ImportTest, ReplacesRowsOfSegmentsWhoseHolderIsDown) {
   collection.VerifyRows();
 }
 
-TEST(ImportTest, PublishesNothingWhenAPartIsLost) {
-  for (const bool restarts : {false, true}) {
-    MaintainedCollection collection({});
+TEST(ImportTest, PublishesNothingOnlyWhenBothCopiesOfAPartAreLost) {
+  for (const auto& [lost_count, restarts] :
+       {std::pair(1, false), {1, true}, {2, false}, {2, true}}) {
+    MaintainedCollection collection({.node_count = 5});
     WriteSegmentsAndTail(collection);
     SimulatedNodes& nodes = collection.GetNodes();
-    const size_t holder = GetThirdNode(collection);
+    const RowBatch rows = collection.GenerateRows(0, 2000);
     ASSERT_OK_AND_ASSIGN(
         const std::string job_id,
-        collection.UploadParts(holder, {collection.GenerateRows(0, 2000)}));
-    nodes.CrashNode(holder);
-    nodes.GetFileSystem(holder).Wipe();
-    if (restarts) nodes.StartNode(holder);
+        collection.UploadParts(GetThirdNode(collection), {rows}));
+    nodes.RunFor(1s);
+    const NodeIds holders =
+        GetPartHolders(collection.GetManifest().jobs().rbegin()->parts(0));
+    std::vector<size_t> victims;
+    for (size_t i = 0; i < nodes.GetNodeCount(); ++i) {
+      if (ContainsNode(holders, SimulatedNodes::GetNodeId(i))) {
+        victims.push_back(i);
+      } else {
+        collection.SetClientIndex(i);
+      }
+    }
+    ASSERT_THAT(victims, SizeIs(2));
+    victims.resize(lost_count);
+    for (const size_t victim : victims) {
+      nodes.CrashNode(victim);
+      nodes.GetFileSystem(victim).Wipe();
+      if (restarts) nodes.StartNode(victim);
+      // The segments and the log are repaired before the next loss.
+      if (lost_count == 2) nodes.RunFor(90s);
+    }
     ASSERT_OK(collection.Call(&Service::CommitImport, job_id,
                               ImportOptions{.part_count = 1}));
-    EXPECT_THAT(collection.WaitForJob(job_id),
-                IsError(absl::StatusCode::kDataLoss, "part 0 of the import"));
+    if (lost_count == 1) {
+      EXPECT_OK(collection.WaitForJob(job_id));
+      collection.ExpectRows(rows);
+    } else {
+      EXPECT_THAT(collection.WaitForJob(job_id),
+                  IsError(absl::StatusCode::kDataLoss, "part 0 of the import"));
+    }
     collection.VerifyRows();
   }
 }

@@ -142,10 +142,13 @@ TEST_F(VanishingFilesSimulationTest, ImportFailsIfAPartIsReplacedByAnother) {
       collection_.UploadParts(0, {collection_.GenerateRows(2000, 10),
                                   collection_.GenerateRows(3000, 10)}));
   std::optional<std::string> first_part;
-  for (const auto& [path, contents] : nodes_.GetFileSystem(0).SaveImage()) {
-    if (!path.ends_with(".part")) continue;
-    if (!first_part.has_value()) first_part = contents;
-    ASSERT_OK(WriteFileAtomically(nodes_.GetFileSystem(0), path, *first_part));
+  for (size_t node = 0; node < nodes_.GetNodeCount(); ++node) {
+    MemoryFileSystem& file_system = nodes_.GetFileSystem(node);
+    for (const auto& [path, contents] : file_system.SaveImage()) {
+      if (!path.ends_with(".part")) continue;
+      if (!first_part.has_value()) first_part = contents;
+      ASSERT_OK(WriteFileAtomically(file_system, path, *first_part));
+    }
   }
   ASSERT_OK(collection_.Call(&Service::CommitImport, job_id, ImportOptions{2}));
   EXPECT_THAT(collection_.WaitForJob(job_id),

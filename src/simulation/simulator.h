@@ -59,9 +59,13 @@ class SimulatedExecutor final : public Executor {
   SimulatedExecutor(EventLoop& loop, Random& random, const DurationRange& delay)
       : loop_(loop), random_(random), delay_(delay) {}
 
+  // Slows only this executor, from its next closure on.
+  void SetExtraDelay(Duration delay) { extra_delay_ = delay; }
+
   void Submit(Closure closure) override {
-    loop_.StartTimer(loop_.GetTime() + random_.GenerateDuration(delay_),
-                     std::move(closure));
+    loop_.StartTimer(
+        loop_.GetTime() + extra_delay_ + random_.GenerateDuration(delay_),
+        std::move(closure));
   }
   size_t GetConcurrency() const override { return 1; }
 
@@ -69,6 +73,7 @@ class SimulatedExecutor final : public Executor {
   EventLoop& loop_;
   Random& random_;
   const DurationRange& delay_;
+  Duration extra_delay_{};
 };
 
 // Runs the events of all its loops in time order. The Run methods must not be

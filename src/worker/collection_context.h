@@ -8,6 +8,7 @@
 #include "worker/files/file_cache.h"
 #include "worker/files/file_store.h"
 #include "worker/files/file_transfer.h"
+#include "worker/files/row_run.h"
 #include "worker/read/load_counter.h"
 
 namespace sivf {
@@ -50,6 +51,7 @@ struct CollectionContext : std::enable_shared_from_this<CollectionContext> {
   FileStore store;
   FileTransfer transfer;
   FileCache cache;
+  std::map<uint64_t, std::shared_ptr<RowRun>> runs;  // By run ID.
   LoadCounter load_counter{node.loop.GetTime()};
   LogIndex required_index = 0;  // The highest `min_index` of any task.
   uint64_t max_training_sample_bytes = UINT64_MAX;  // See WorkerOptions.

@@ -18,4 +18,10 @@ inline constexpr Method<proto::ReadTrainingVectorsRequest,
                         proto::ReadTrainingVectorsResponse>
     kReadTrainingVectors{{181, TrafficClass::kBulk}};
 
+inline constexpr Method<proto::ReadRunIdsRequest, proto::RankedIds> kReadRunIds{
+    {173, TrafficClass::kBulk}};
+
+inline constexpr Method<proto::DropRunRowsRequest, proto::DropRunRowsResponse>
+    kDropRunRows{{174, TrafficClass::kBulk}};
+
 }  // namespace sivf

@@ -17,6 +17,7 @@
 #include "worker/peer_methods.h"
 #include "worker/read/row_access.h"
 #include "worker/read/segment_reader.h"
+#include "worker/tasks/partition_tasks.h"
 #include "worker/tasks/snapshot_rows.h"
 #include "worker/tasks/tasks.h"
 #include "worker/tasks/training_tasks.h"
@@ -59,7 +60,8 @@ class WorkerImpl final : public Worker {
         registry_(registry),
         options_(options),
         peer_rpc_(node.loop, registry.GetLogService().EnableRelaying(
-                                 {kReadFile, kReadTrainingVectors, kReadRows})),
+                                 {kReadFile, kReadTrainingVectors, kReadRows,
+                                  kReadRunIds, kDropRunRows})),
         // The other disk threads stay free for the log's syncs.
         disk_slots_(node.loop, std::max<size_t>(
                                    1, node.disk_executor.GetConcurrency() / 2)),
@@ -95,6 +97,12 @@ class WorkerImpl final : public Worker {
     ServeTask(kReadRows, ServeRows);
     ServeTask(kStageImportPart, StageImportPart);
     ServeTask(kInstallFiles, InstallFiles);
+    ServeTask(kListRuns, ListRuns);
+    ServeTask(kReadRunIds, ReadRunIds);
+    ServeTask(kDropRunRows, DropRunRows);
+    ServeTask(kJoinRunIds, JoinRunIds, &short_task_slots_);
+    ServeTask(kFindSegmentsWithIds, FindSegmentsWithIds, &short_task_slots_);
+    ServeTask(kPartitionRows, PartitionRows, &build_slots_);
     ServeTask(kFindIntactFiles, FindIntactFiles);
     ServeTask(kTakeShardLoads, TakeShardLoads);
     ServeTask(kSampleRows, SampleRows, &short_task_slots_);

@@ -67,6 +67,15 @@ ListSizes::ListSizes(std::span<const uint64_t> row_counts)
                    row_offsets_.begin() + 1);
 }
 
+std::vector<uint64_t> ListSizes::CountRows(
+    const ListBoundaries& boundaries) const {
+  std::vector<uint64_t> row_counts;
+  for (size_t i = 0; i + 1 < boundaries.size(); ++i) {
+    row_counts.push_back(CountRows(boundaries[i], boundaries[i + 1]));
+  }
+  return row_counts;
+}
+
 ListBoundaries ListSizes::DivideEvenly(ListId begin, ListId end,
                                        uint64_t range_count) const {
   ListBoundaries boundaries = {begin};

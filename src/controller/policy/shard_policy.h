@@ -23,6 +23,9 @@ class ListSizes {
     return row_offsets_[end] - row_offsets_[begin];
   }
 
+  // Returns the rows of each range.
+  std::vector<uint64_t> CountRows(const ListBoundaries& boundaries) const;
+
   // Divides [begin, end) into at most `range_count` ranges of nearly equal
   // rows. None is without rows, unless it is the only one.
   ListBoundaries DivideEvenly(ListId begin, ListId end,

@@ -1,17 +1,24 @@
 #include "controller/procedures/import.h"
 
 #include <algorithm>
+#include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
+#include "absl/strings/str_join.h"
 #include "controller/policy/training_policy.h"
 #include "controller/steps/bitmap_step.h"
 #include "controller/steps/build_step.h"
+#include "controller/steps/planning.h"
 #include "controller/steps/record_step.h"
+#include "controller/steps/shard_step.h"
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
+#include "metadata/import_edits.h"
 #include "metadata/manifest.h"
+#include "metadata/segment_limits.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -20,32 +27,44 @@ namespace {
 // Repeating the publication is far cheaper than building the segments again.
 constexpr int kMaxPublicationAttempts = 3;
 
-// Returns DataLoss if the holder of a part is lost, or else Unavailable if one
-// is down.
-absl::Status CheckPartHolders(const NodeTracker& nodes, const proto::Job& job) {
-  absl::Status status;
+// Returns an error with `code` if `absent_ids` has every holder of some part.
+absl::Status CheckPartHolders(const proto::Job& job, const NodeIds& absent_ids,
+                              absl::StatusCode code) {
+  if (absent_ids.empty()) return absl::OkStatus();
+  const std::set<NodeId> absent(absent_ids.begin(), absent_ids.end());
   for (const ImportParts* parts : {&job.parts(), &job.centroid_parts()}) {
     for (const proto::ImportPartInfo& part : *parts) {
-      if (nodes.IsLive(part.node_id())) continue;
-      const bool is_lost = ContainsNode(nodes.GetLostNodes(), part.node_id());
-      status = {is_lost ? absl::StatusCode::kDataLoss
-                        : absl::StatusCode::kUnavailable,
-                absl::StrFormat("part %d of the import is only on node %s, "
-                                "which is down; repeat the import",
-                                part.part_index(), part.node_id())};
-      if (is_lost) return status;
+      if (!absent.contains(part.node_id()) ||
+          !(part.copy_node_id().empty() ||
+            absent.contains(part.copy_node_id()))) {
+        continue;
+      }
+      return {code, absl::StrFormat(
+                        "part %d of the import is only on nodes that are down: "
+                        "%s; repeat the import",
+                        part.part_index(),
+                        absl::StrJoin(GetPartHolders(part), ", "))};
     }
   }
-  return status;
+  return absl::OkStatus();
 }
 
-// Returns `scope` for the steps that read the parts. They outlast a holder's
-// short absence, but stop retrying once it is lost, since later jobs wait.
+// Returns `scope` for the steps that read the parts. They outlast a short
+// absence of a part's holders, but stop retrying once those are lost, since
+// later jobs wait.
 Scope MakePartScope(Scope scope, const proto::Job& job) {
-  scope.check_inputs = [&nodes = scope.term.GetNodes(), &job] {
-    if (nodes.GetLostNodes().empty()) return absl::OkStatus();
-    absl::Status status = CheckPartHolders(nodes, job);
-    return absl::IsDataLoss(status) ? status : absl::OkStatus();
+  struct Check {
+    NodeIds lost_ids;
+    absl::Status status;
+  };
+  scope.check_inputs = [&nodes = scope.term.GetNodes(), &job,
+                        last = std::make_shared<Check>()] {
+    if (NodeIds lost_ids = nodes.GetLostNodes(); lost_ids != last->lost_ids) {
+      last->status =
+          CheckPartHolders(job, lost_ids, absl::StatusCode::kDataLoss);
+      last->lost_ids = std::move(lost_ids);
+    }
+    return last->status;
   };
   return scope;
 }
@@ -58,8 +77,12 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> ChooseModel(
   if (!has_centroids && !manifest->current_fingerprint().empty()) {
     co_return *FindModel(*manifest, manifest->current_fingerprint());
   }
-  const std::vector<TaskInput> inputs = SplitImportParts(
-      has_centroids ? job.centroid_parts() : job.parts(), UINT64_MAX);
+  std::vector<TaskInput> rows = co_await RunPlanning(
+      scope.term, job.parts_size(),
+      [&] { return SplitImportParts(job.parts(), UINT64_MAX); });
+  std::vector<TaskInput> inputs =
+      has_centroids ? SplitImportParts(job.centroid_parts(), UINT64_MAX)
+                    : std::exchange(rows, {});
   if (inputs.empty()) {
     if (!has_centroids) co_return std::nullopt;
     co_return absl::InvalidArgumentError(
@@ -70,12 +93,10 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> ChooseModel(
                     : ChooseListCount(manifest->settings(),
                                       job.import_options().list_count(),
                                       inputs.front().row_count);
-  std::vector<TaskInput> indexed_rows;
-  if (has_centroids) indexed_rows = SplitImportParts(job.parts(), UINT64_MAX);
-  indexed_rows.resize(1);
+  rows.resize(1);
   SIVF_CO_ASSIGN_OR_RETURN(
-      auto model, co_await BuildModel(scope, inputs.front(), list_count,
-                                      indexed_rows.front()));
+      auto model, co_await BuildModel(scope, std::move(inputs.front()),
+                                      list_count, std::move(rows.front())));
   const uint64_t trained_row_count = job.import_options().trained_row_count();
   if (model.has_value() && (has_centroids || trained_row_count != 0)) {
     model->set_trained_row_count(trained_row_count);
@@ -116,6 +137,95 @@ Task<absl::StatusOr<Segments>> HideRepeatedIds(const Scope& scope,
   co_return segments;
 }
 
+Task<absl::StatusOr<Segments>> BuildRowRanges(const Scope& scope,
+                                              const proto::Job& job,
+                                              const PartSummary& parts,
+                                              const proto::ModelInfo& model,
+                                              uint64_t segment_rows) {
+  const auto manifest = scope.term.GetManifest();
+  const ZoneMap zones = scope.term.GetNodes().GetWorkerZones();
+  BuildPlan plan{.model = model, .max_segment_rows = segment_rows};
+  Placement placement = co_await RunPlanning(
+      scope.term, job.parts_size() + manifest->segments_size(), [&] {
+        plan.inputs = SplitImportParts(job.parts(), segment_rows);
+        return Placement(*manifest, zones);
+      });
+  const Scope part_scope = MakePartScope(scope, job);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      Segments segments,
+      co_await BuildSegments(part_scope, std::move(plan), placement));
+  if (!parts.may_repeat_ids) co_return segments;
+  co_return co_await HideRepeatedIds(scope, std::move(segments), model);
+}
+
+// Yields the collection's present shards, with room for `imported`.
+Task<absl::StatusOr<ShardPlan>> PlanPresentShards(const Term& term,
+                                                  const ShardLayout& layout,
+                                                  const ListSizes& imported) {
+  std::vector<uint64_t> row_counts = imported.CountRows(layout.GetBoundaries());
+  for (size_t i = 0; i < row_counts.size(); ++i) {
+    row_counts[i] += layout.GetShards()[i].CountUnmarkedRows();
+  }
+  return PlaceCurrentShards(term, layout.GetBoundaries(),
+                            std::move(row_counts));
+}
+
+// Builds the segments in the serving layout if the collection has one for
+// `model`, or if the import determines it. In the latter case, adds it to
+// `edit`.
+Task<absl::StatusOr<Segments>> BuildImportedSegments(
+    const Scope& scope, const proto::Job& job, const PartSummary& parts,
+    const proto::ModelInfo& model, proto::CommitTransactions& edit) {
+  Term& term = scope.term;
+  const auto manifest = term.GetManifest();
+  uint64_t segment_rows = manifest->settings().segment_rows();
+  if (job.import_options().segment_rows() != 0) {
+    segment_rows =
+        std::min<uint64_t>(segment_rows, job.import_options().segment_rows());
+  }
+  const ShardLayout layout(*manifest);
+  const uint64_t stored_row_count = CountUnmarkedRows(*manifest);
+  const size_t shard_count =
+      ChooseShardCount(manifest->settings(), model.list_count(),
+                       stored_row_count + parts.row_count,
+                       term.GetNodes().CountExpectedWorkers());
+  // The fewer stored rows then move in the background.
+  const bool divides_lists = parts.row_count > 2 * stored_row_count &&
+                             shard_count > 1 && IsShardingAutomatic(*manifest);
+  const bool has_current_model =
+      manifest->current_fingerprint().empty() ||
+      manifest->current_fingerprint() == model.fingerprint();
+  if (!has_current_model || (!divides_lists && layout.GetShards().empty())) {
+    co_return co_await BuildRowRanges(scope, job, parts, model, segment_rows);
+  }
+
+  const Scope part_scope = MakePartScope(scope, job);
+  RowPartition partition(
+      part_scope,
+      co_await RunPlanning(term, job.parts_size(),
+                           [&] { return MakeInputPerPart(job.parts()); }),
+      model, parts.may_repeat_ids);
+  SIVF_CO_RETURN_IF_ERROR(co_await partition.PrepareRuns());
+  const ListSizes sizes(partition.GetListRowCounts());
+  ShardPlan plan;
+  if (divides_lists) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        plan,
+        PlaceNewShards(term, model, DivideIntoShards(sizes, {}, shard_count)));
+    *edit.mutable_shard_map() = plan.MakeShardMap();
+  } else {
+    SIVF_CO_ASSIGN_OR_RETURN(plan,
+                             co_await PlanPresentShards(term, layout, sizes));
+  }
+  // One list has all rows.
+  if (!plan.HasShards()) {
+    co_return co_await BuildRowRanges(scope, job, parts, model, segment_rows);
+  }
+  co_return co_await BuildShardSegments(
+      part_scope, plan, partition,
+      std::min(segment_rows, GetMaxSegmentRowCount(manifest->settings())));
+}
+
 Task<absl::StatusOr<proto::BuildBitmapsResponse>> FindHiddenTailIds(
     const Scope& scope, const Segments& overriding) {
   SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
@@ -128,11 +238,22 @@ Task<absl::StatusOr<proto::BuildBitmapsResponse>> FindHiddenTailIds(
       EstimateTaskTimeout(scope, CountUnmarkedRows(overriding), 0));
 }
 
+// The record has superseded the imported rows whose IDs were written after
+// `rank_index`.
 Task<absl::Status> HideTailRows(const Scope& scope, const Segments& imported,
+                                const IdRanges& ids, LogIndex rank_index,
                                 proto::CommitTransactions& edit) {
-  if (scope.term.GetCollection()->GetLatestSnapshot().tail.GetRowCount() == 0) {
-    co_return absl::OkStatus();
-  }
+  const TailSnapshot tail =
+      scope.term.GetCollection()->GetLatestSnapshot().tail;
+  const bool has_candidate =
+      co_await RunPlanning(scope.term, tail.GetRowCount(), [&] {
+        bool is_found = false;
+        tail.VisitRows([&](RowId id, LogIndex index, std::span<const float>) {
+          is_found = is_found || (index <= rank_index && ids.Overlaps(id, id));
+        });
+        return is_found;
+      });
+  if (!has_candidate) co_return absl::OkStatus();
   SIVF_CO_ASSIGN_OR_RETURN(auto response, co_await RetryStep(scope, [&] {
                              return FindHiddenTailIds(scope, imported);
                            }));
@@ -142,12 +263,12 @@ Task<absl::Status> HideTailRows(const Scope& scope, const Segments& imported,
 
 Task<absl::Status> HideSegmentRows(const Transaction& transaction,
                                    const Segments& imported,
-                                   bool replaces_no_rows,
+                                   const IdRanges& ids, bool replaces_no_rows,
                                    proto::CommitTransactions& edit) {
-  Segments targets = transaction.GetSegments();
-  std::erase_if(targets, [&](const proto::SegmentInfo& segment) {
-    return !OverlapsAnySegment(segment, imported);
-  });
+  SIVF_CO_ASSIGN_OR_RETURN(
+      Segments targets,
+      co_await SelectSegmentsWithIds(transaction.GetScope(),
+                                     transaction.GetSegments(), ids));
   SIVF_CO_ASSIGN_OR_RETURN(
       targets, co_await ReplaceBitmaps(transaction.GetScope(),
                                        {.targets = std::move(targets),
@@ -167,6 +288,7 @@ Task<absl::Status> HideSegmentRows(const Transaction& transaction,
 // supersede their rows as usual. The record has the earlier ones. The remaining
 // rows rank above every published row with their ID.
 Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
+                                   const IdRanges& ids,
                                    const proto::ModelInfo& model,
                                    proto::CommitTransactions edit) {
   job.ReportProgress("publishing the segments");
@@ -178,12 +300,14 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
                                                       std::move(built), model));
   const Segments& imported = built.segments;
   SIVF_CO_RETURN_IF_ERROR(job.CheckActive());
-  const bool replaces_no_rows =
-      FindJob(*job.term.GetManifest(), job.job_id)->replaces_no_rows();
-  SIVF_CO_RETURN_IF_ERROR(
-      co_await HideSegmentRows(*transaction, imported, replaces_no_rows, edit));
-  SIVF_CO_RETURN_IF_ERROR(
-      co_await HideTailRows(transaction->GetScope(), imported, edit));
+  const proto::Job& stored = *FindJob(*job.term.GetManifest(), job.job_id);
+  const bool replaces_no_rows = stored.replaces_no_rows();
+  const LogIndex rank_index =
+      stored.has_import_record() ? GetRankIndex(stored) : transaction->GetId();
+  SIVF_CO_RETURN_IF_ERROR(co_await HideSegmentRows(*transaction, imported, ids,
+                                                   replaces_no_rows, edit));
+  SIVF_CO_RETURN_IF_ERROR(co_await HideTailRows(
+      transaction->GetScope(), imported, ids, rank_index, edit));
   const auto manifest = job.term.GetManifest();
   if (manifest->current_fingerprint().empty()) {
     edit.set_current_fingerprint(model.fingerprint());
@@ -218,7 +342,10 @@ Task<absl::StatusOr<Scope>> BeginAttempt(Scope scope, const proto::Job& job) {
 
 Task<absl::Status> ImportRows(const Scope& job_scope, const proto::Job& job) {
   Term& term = job_scope.term;
-  SIVF_CO_RETURN_IF_ERROR(CheckPartHolders(term.GetNodes(), job));
+  SIVF_CO_RETURN_IF_ERROR(CheckPartHolders(job, term.GetNodes().GetLostNodes(),
+                                           absl::StatusCode::kDataLoss));
+  SIVF_CO_RETURN_IF_ERROR(CheckPartHolders(
+      job, term.GetNodes().GetAbsentNodes(0s), absl::StatusCode::kUnavailable));
   SIVF_CO_ASSIGN_OR_RETURN(const Scope scope,
                            co_await BeginAttempt(job_scope, job));
   const Scope part_scope = MakePartScope(scope, job);
@@ -226,20 +353,12 @@ Task<absl::Status> ImportRows(const Scope& job_scope, const proto::Job& job) {
                            co_await ChooseModel(part_scope, job));
   if (!model.has_value()) co_return absl::OkStatus();
 
-  uint32_t segment_rows = term.GetManifest()->settings().segment_rows();
-  if (job.import_options().segment_rows() != 0) {
-    segment_rows = std::min(segment_rows, job.import_options().segment_rows());
-  }
-  Placement placement(*term.GetManifest(), term.GetNodes().GetWorkerZones());
+  const PartSummary parts = co_await RunPlanning(
+      term, job.parts_size(), [&] { return SummarizeParts(job.parts()); });
+  proto::CommitTransactions edit;
   SIVF_CO_ASSIGN_OR_RETURN(
       Segments segments,
-      co_await BuildSegments(
-          part_scope,
-          {SplitImportParts(job.parts(), segment_rows), *model, segment_rows},
-          placement));
-  SIVF_CO_ASSIGN_OR_RETURN(
-      segments, co_await HideRepeatedIds(scope, std::move(segments), *model));
-  proto::CommitTransactions edit;
+      co_await BuildImportedSegments(scope, job, parts, *model, edit));
   SIVF_CO_RETURN_IF_ERROR(
       co_await RecordIdsForEarlierImports(scope, segments, edit));
   // Reading the record's files may take long, so it precedes the locks.
@@ -257,7 +376,7 @@ Task<absl::Status> ImportRows(const Scope& job_scope, const proto::Job& job) {
 
   for (int attempt = 1;; ++attempt) {
     const absl::Status status =
-        co_await PublishSegments(scope, built, *model, edit);
+        co_await PublishSegments(scope, built, parts.ids, *model, edit);
     SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
     if (FindJob(*term.GetManifest(), job.job_id())->is_published()) {
       co_return absl::OkStatus();

@@ -11,6 +11,8 @@
 #include "controller/procedures/shuffle.h"
 #include "controller/steps/bitmap_step.h"
 #include "controller/steps/build_step.h"
+#include "controller/steps/planning.h"
+#include "controller/steps/step_runner.h"
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
@@ -20,11 +22,10 @@ namespace sivf {
 namespace {
 
 // Replaces each group of locked segments, which has one fingerprint, and
-// commits that together with `edit`. A group within a shard stays on its
+// commits that. A group within a shard stays on its
 // holders.
 Task<absl::Status> RewriteGroups(const Transaction& transaction,
-                                 std::vector<Segments> groups,
-                                 proto::CommitTransactions edit, Pacing pacing,
+                                 std::vector<Segments> groups, Pacing pacing,
                                  bool reclaims_space = false) {
   Scope scope = transaction.GetScope();
   scope.reclaims_space = reclaims_space;
@@ -40,10 +41,11 @@ Task<absl::Status> RewriteGroups(const Transaction& transaction,
         inputs_by_fingerprint[group.front().fingerprint()].emplace_back(
             MakeSegmentInput(group));
     const std::optional<size_t> shard = layout.FindSegmentShard(group.front());
-    if (shard.has_value() && !edit.has_shard_map()) {
+    if (shard.has_value()) {
       input.shard_node_ids = layout.GetShards()[*shard].GetHolders();
     }
   }
+  proto::CommitTransactions edit;
   RemoveSegments(replaced, edit);
   Placement placement = MakePlacementWithout(scope.term, replaced);
   for (auto& [fingerprint, inputs] : inputs_by_fingerprint) {
@@ -57,6 +59,11 @@ Task<absl::Status> RewriteGroups(const Transaction& transaction,
     transaction.AddSegments(std::move(segments), edit);
   }
   co_return co_await transaction.Commit(std::move(edit));
+}
+
+Task<absl::Status> RewriteStepGroups(const Transaction& transaction,
+                                     std::vector<Segments> groups) {
+  return RewriteGroups(transaction, std::move(groups), Pacing::kFullSpeed);
 }
 
 // Yields the locked segments with an exact `deleted_row_count`. The bitmaps
@@ -84,6 +91,43 @@ Task<absl::StatusOr<Segments>> CountDeletedRows(
   co_return segments;
 }
 
+// Returns the IDs of each group of a full compaction outside of `shards`. Omits
+// the segments that an earlier attempt of the job has written, unless they have
+// since become mergeable.
+std::vector<std::vector<SegmentId>> PlanUnshardedGroups(
+    const proto::Manifest& manifest, Segments segments, const ShardPlan& shards,
+    LogIndex last_source_owner_id) {
+  std::erase_if(segments, [&](const proto::SegmentInfo& segment) {
+    return shards.HasShards() &&
+           segment.fingerprint() == shards.model.fingerprint();
+  });
+  std::vector<std::vector<SegmentId>> groups;
+  for (const Segments& group : PlanFullCompaction(
+           segments, GetMaxSegmentRowCount(manifest.settings()))) {
+    if (group.size() > 1 ||
+        group.front().file().owner_id() <= last_source_owner_id) {
+      groups.push_back(GetSegmentIds(group));
+    }
+  }
+  return groups;
+}
+
+RemainingGroups FindRemainingGroups(
+    const proto::Manifest& manifest,
+    const std::vector<std::vector<SegmentId>>& groups) {
+  RemainingGroups remaining;
+  for (const std::vector<SegmentId>& segment_ids : groups) {
+    PlacementGroup group;
+    for (const SegmentId segment_id : segment_ids) {
+      if (const auto* segment = FindSegment(manifest, segment_id)) {
+        group.segments.push_back(segment);
+      }
+    }
+    if (!group.segments.empty()) remaining.first.push_back(std::move(group));
+  }
+  return remaining;
+}
+
 using SegmentLocker = std::function<Task<TransactionResult>(SegmentId)>;
 
 Task<absl::Status> RewriteSegment(SegmentId segment_id,
@@ -95,21 +139,19 @@ Task<absl::Status> RewriteSegment(SegmentId segment_id,
       std::ranges::find(locked, segment_id, &proto::SegmentInfo::segment_id);
   if (segment == locked.end()) co_return absl::OkStatus();
   co_return co_await RewriteGroups(*transaction,
-                                   std::vector(1, Segments(1, *segment)), {},
+                                   std::vector(1, Segments(1, *segment)),
                                    Pacing::kFullSpeed, /*reclaims_space=*/true);
 }
 
 Task<absl::Status> RewriteSeparately(Term& term, Segments segments,
                                      SegmentLocker lock_segment) {
-  // Afterwards, the earlier inputs and a failed attempt's output are removed.
-  constexpr Duration kGarbageCollectionDelay =
-      Collection::kSnapshotRetention + 2s;
   std::ranges::sort(segments, {}, [](const proto::SegmentInfo& segment) {
     return CountUnmarkedRows(segment);
   });
   for (const SegmentId segment_id : GetSegmentIds(segments)) {
     absl::Status status = co_await RewriteSegment(segment_id, lock_segment);
     if (absl::IsResourceExhausted(status)) {
+      // Waits for the removal of the earlier inputs and of the failed output.
       co_await SleepFor(term.GetLoop(), kGarbageCollectionDelay);
       status = co_await RewriteSegment(segment_id, lock_segment);
     }
@@ -138,43 +180,47 @@ Task<absl::Status> MergeSegments(Term& term, std::vector<Segments> groups) {
   const Pacing pacing = std::ranges::all_of(groups, IsRoutineMerge)
                             ? Pacing::kPaced
                             : Pacing::kFullSpeed;
-  co_return co_await RewriteGroups(*transaction, std::move(groups), {}, pacing);
+  co_return co_await RewriteGroups(*transaction, std::move(groups), pacing);
 }
 
 Task<absl::Status> MergeAllSegments(const Scope& job) {
   job.ReportProgress("counting deleted rows");
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockForJob(job, {.segments = true}));
+  // It only counts rows, and cannot be divided.
+  transaction->PreventHistoryAbort();
   SIVF_CO_ASSIGN_OR_RETURN(Segments segments,
                            co_await CountDeletedRows(*transaction));
-  proto::CommitTransactions edit;
+  const auto manifest = job.term.GetManifest();
+  const SegmentReservation reservation(job.term, manifest->last_segment_id());
+  StepRunner runner(job);
   SIVF_CO_ASSIGN_OR_RETURN(
-      segments, co_await ShuffleSegments(*transaction, std::move(segments),
-                                         /*is_full=*/true, edit));
-  co_return co_await RewriteGroups(
-      *transaction,
-      PlanFullCompaction(
-          segments, GetMaxSegmentRowCount(job.term.GetManifest()->settings())),
-      std::move(edit), Pacing::kFullSpeed);
+      ShufflePlan plan,
+      co_await PlanShuffle(runner, *transaction, segments, /*is_full=*/true));
+  const auto groups = co_await RunPlanning(job.term, segments.size(), [&] {
+    return PlanUnshardedGroups(
+        *manifest, std::move(segments), plan.shards,
+        runner.FitsInOneStep(*manifest) ? UINT64_MAX : job.job_id);
+  });
+  SIVF_CO_RETURN_IF_ERROR(co_await ShuffleSegments(runner, std::move(plan)));
+  co_return co_await runner.RunSteps(
+      [&](const proto::Manifest& latest) {
+        return FindRemainingGroups(latest, groups);
+      },
+      RewriteStepGroups);
 }
 
 Task<absl::Status> UpgradeSegments(const Scope& job) {
-  constexpr size_t kMaxSegmentsPerCommit = 16;
-  while (std::ranges::any_of(job.term.GetManifest()->segments(),
-                             HasLegacyFormat)) {
-    job.ReportProgress("rewriting segments of an earlier format");
-    SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
-                             co_await LockForJob(job, {.segments = true}));
-    std::vector<Segments> groups;
-    for (const proto::SegmentInfo& segment : transaction->GetSegments()) {
-      if (HasLegacyFormat(segment) && groups.size() < kMaxSegmentsPerCommit) {
-        groups.emplace_back(1, segment);
-      }
-    }
-    SIVF_CO_RETURN_IF_ERROR(co_await RewriteGroups(
-        *transaction, std::move(groups), {}, Pacing::kFullSpeed));
-  }
-  co_return absl::OkStatus();
+  StepRunner runner(job);
+  co_return co_await runner.RunSteps(
+      [](const proto::Manifest& manifest) {
+        RemainingGroups remaining;
+        for (const proto::SegmentInfo& segment : manifest.segments()) {
+          if (HasLegacyFormat(segment)) remaining.first.push_back({{&segment}});
+        }
+        return remaining;
+      },
+      RewriteStepGroups);
 }
 
 Task<absl::Status> ReclaimSegments(Term& term, Segments segments) {

@@ -11,8 +11,7 @@ namespace sivf {
 // possible without its deleted rows, in one commit. This is background work.
 Task<absl::Status> MergeSegments(Term& term, std::vector<Segments> groups);
 
-// Drops all deleted rows and merges within each shard or fingerprint, in one
-// commit.
+// Drops all deleted rows and merges within each shard or fingerprint, in steps.
 // Changes no segment if there is nothing to gain.
 Task<absl::Status> MergeAllSegments(const Scope& job);
 

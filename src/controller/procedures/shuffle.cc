@@ -6,29 +6,15 @@
 #include <vector>
 
 #include "base/logging.h"
-#include "controller/policy/shard_policy.h"
-#include "controller/steps/build_step.h"
-#include "controller/steps/list_step.h"
-#include "controller/steps/worker_calls.h"
+#include "controller/steps/planning.h"
 #include "metadata/manifest.h"
 #include "metadata/segment_limits.h"
-#include "metadata/task_methods.h"
 
 namespace sivf {
 namespace {
 
 // Spans a change of the log's leader.
 constexpr Duration kSnapshotTimeout = 10s;
-
-Task<absl::StatusOr<ListSizes>> CountLiveListRows(
-    const Scope& scope, const Segments& segments,
-    const proto::ModelInfo& model) {
-  SIVF_CO_ASSIGN_OR_RETURN(const ListMeasurements lists,
-                           co_await RetryStep(scope, [&] {
-                             return MeasureLists(scope, segments, model);
-                           }));
-  co_return ListSizes(lists.row_counts);
-}
 
 // Yields the number of rows that the existing shards will receive besides those
 // of `segments`: the tail's, and those flushed since `segments` were locked.
@@ -88,155 +74,211 @@ std::vector<bool> FindFragmentedShards(const ShardLayout& layout,
   return is_fragmented;
 }
 
-// A shard that has a segment keeps its holders, unless the division is the
-// first.
-absl::StatusOr<std::vector<NodeIds>> ChooseShardHolders(
-    const Term& term, const ShardLayout& layout, const ListSizes& sizes,
-    bool is_first_division, Placement placement) {
-  SIVF_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(term));
-  const size_t replication_factor =
-      term.GetManifest()->settings().replication_factor();
-  const std::vector<PlacementGroup>& shards = layout.GetShards();
-  if (is_first_division) {
-    return SpreadShards(PlaceShards(shards.size(), workers, replication_factor),
-                        workers, term.GetNodes().GetWorkerZones());
-  }
-  const auto count_rows = [&](size_t index) {
-    return sizes.CountRows(layout.GetBoundaries()[index],
-                           layout.GetBoundaries()[index + 1]);
-  };
-  std::vector<NodeIds> holders;
-  for (size_t i = 0; i < shards.size(); ++i) {
-    placement.AddSegment(holders.emplace_back(shards[i].GetHolders()),
-                         count_rows(i));
-  }
-  for (size_t i = 0; i < shards.size(); ++i) {
-    if (!holders[i].empty()) continue;
-    holders[i] =
-        placement.ChooseHolders({}, replication_factor, count_rows(i), workers);
-    placement.AddSegment(holders[i], count_rows(i));
-  }
-  return holders;
-}
-
-// `sizes` counts the live rows of `inputs`. A list without one stays so,
-// because the rows of a segment only die.
-std::vector<TaskInput> PlanTasks(const Segments& inputs, const ListSizes& sizes,
-                                 const ListBoundaries& shard_boundaries,
-                                 const std::vector<NodeIds>& shard_holders,
-                                 uint64_t segment_rows) {
-  const auto shared_inputs = std::make_shared<const Segments>(inputs);
-  std::vector<TaskInput> tasks;
-  for (size_t shard = 0; shard < shard_holders.size(); ++shard) {
-    const ListBoundaries ranges =
-        DivideIntoSegments(sizes, shard_boundaries[shard],
-                           shard_boundaries[shard + 1], segment_rows);
-    for (size_t i = 0; i + 1 < ranges.size(); ++i) {
-      const uint64_t row_count = sizes.CountRows(ranges[i], ranges[i + 1]);
-      if (row_count == 0) continue;
-      TaskInput& task = tasks.emplace_back(MakeListRangeInput(
-          shared_inputs, ranges[i], ranges[i + 1], row_count));
-      task.shard_node_ids = shard_holders[shard];
+// Clears the flag of each shard that an earlier attempt of the job `job_id` has
+// finished, although later writes have fragmented it a little.
+void SkipFinishedShards(const ShardLayout& layout, LogIndex job_id,
+                        std::vector<bool>& is_rewritten) {
+  for (size_t i = 0; i < is_rewritten.size(); ++i) {
+    const PlacementGroup& shard = layout.GetShards()[i];
+    if (!HasOverlappingSegments(shard) &&
+        std::ranges::all_of(shard.segments, [&](const auto* segment) {
+          return segment->file().owner_id() > job_id;
+        })) {
+      is_rewritten[i] = false;
     }
   }
-  return tasks;
 }
 
-// Replaces `inputs` by segments within the shards of `layout`.
-Task<absl::Status> RewriteIntoShards(const Transaction& transaction,
-                                     const Segments& inputs,
-                                     const ShardLayout& layout,
-                                     std::vector<NodeIds> shard_holders,
-                                     proto::CommitTransactions& edit) {
-  const Scope& scope = transaction.GetScope();
-  const auto manifest = scope.term.GetManifest();
-  SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
-  const proto::ModelInfo& model =
-      *FindModel(*manifest, inputs.front().fingerprint());
-  const uint64_t segment_rows = GetMaxSegmentRowCount(manifest->settings());
-  SIVF_CO_ASSIGN_OR_RETURN(const ListSizes sizes,
-                           co_await CountLiveListRows(scope, inputs, model));
-  LogInfo("collection %s: rewriting %d rows of %d segments into %d shards",
-          scope.term.GetCollection()->GetName(),
-          sizes.CountRows(0, sizes.GetListCount()), inputs.size(),
-          shard_holders.size());
-  Placement placement = MakePlacementWithout(scope.term, inputs);
-  SIVF_CO_ASSIGN_OR_RETURN(
-      Segments outputs,
-      co_await BuildSegments(scope,
-                             {PlanTasks(inputs, sizes, layout.GetBoundaries(),
-                                        shard_holders, segment_rows),
-                              model, segment_rows},
-                             placement));
-  RemoveSegments(inputs, edit);
-  transaction.AddSegments(std::move(outputs), edit);
-  co_return absl::OkStatus();
-}
-
-}  // namespace
-
-Task<absl::StatusOr<Segments>> ShuffleSegments(
-    const Transaction& transaction, Segments segments, bool is_full,
-    proto::CommitTransactions& edit) {
-  const Scope& scope = transaction.GetScope();
+// Yields no boundaries if the collection needs no shards. Otherwise `sizes`
+// counts the live rows of `segments`, which are those of the current model.
+Task<absl::StatusOr<ListBoundaries>> ChooseBoundaries(const Scope& scope,
+                                                      const Segments& segments,
+                                                      ListSizes& sizes) {
   const auto manifest = scope.term.GetManifest();
   const size_t worker_count = scope.term.GetNodes().CountExpectedWorkers();
-  Segments current;
-  Segments others;
-  for (const proto::SegmentInfo& segment : segments) {
-    (segment.fingerprint() == manifest->current_fingerprint() ? current
-                                                              : others)
-        .push_back(segment);
-  }
-  proto::ShardMap& map = *edit.mutable_shard_map();
   SIVF_CO_ASSIGN_OR_RETURN(uint64_t pending_row_count,
-                           co_await CountPendingRows(scope, current));
+                           co_await CountPendingRows(scope, segments));
   if (ChooseShardCount(*manifest,
-                       CountUnmarkedRows(current) + pending_row_count,
+                       CountUnmarkedRows(segments) + pending_row_count,
                        worker_count) == 0) {
-    co_return segments;
+    co_return ListBoundaries();
   }
-
   scope.ReportProgress("counting the rows of each list");
   SIVF_CO_ASSIGN_OR_RETURN(
-      const ListSizes sizes,
-      co_await CountLiveListRows(
-          scope, current,
-          *FindModel(*manifest, manifest->current_fingerprint())));
+      sizes, co_await CountLiveListRows(
+                 scope, segments,
+                 *FindModel(*manifest, manifest->current_fingerprint())));
   SIVF_CO_ASSIGN_OR_RETURN(pending_row_count,
-                           co_await CountPendingRows(scope, current));
-  const ListBoundaries previous = ShardLayout(*manifest).GetBoundaries();
-  const ListBoundaries boundaries = DivideIntoShards(
-      sizes, previous,
+                           co_await CountPendingRows(scope, segments));
+  co_return DivideIntoShards(
+      sizes, ShardLayout(*manifest).GetBoundaries(),
       ChooseShardCount(
           *manifest,
           sizes.CountRows(0, sizes.GetListCount()) + pending_row_count,
           worker_count),
       pending_row_count);
-  if (boundaries.empty()) co_return segments;
-  map.set_fingerprint(manifest->current_fingerprint());
-  map.mutable_boundaries()->Add(boundaries.begin(), boundaries.end());
+}
 
-  const ShardLayout layout(*manifest, boundaries);
-  const std::vector<bool> is_rewritten =
-      is_full
-          ? FindFragmentedShards(layout, current, sizes,
-                                 GetMaxSegmentRowCount(manifest->settings()))
-          : std::vector<bool>(layout.GetShards().size());
-  SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
-  Placement placement = MakePlacementWithout(scope.term, current);
-  std::erase_if(current, [&](const proto::SegmentInfo& segment) {
-    const std::optional<size_t> shard = layout.FindSegmentShard(segment);
-    return shard.has_value() && !is_rewritten[*shard];
+bool AreEqual(const proto::ShardMap& left, const proto::ShardMap& right) {
+  return left.fingerprint() == right.fingerprint() &&
+         std::ranges::equal(left.boundaries(), right.boundaries());
+}
+
+// The state of one ShuffleSegments call.
+class Shuffle {
+ public:
+  Shuffle(const proto::Manifest& manifest, ShufflePlan plan)
+      : plan_(std::move(plan)),
+        initial_map_(manifest.shard_map()),
+        map_(plan_.shards.MakeShardMap()),
+        is_finished_(plan_.is_rewritten.size()) {}
+
+  RemainingGroups FindRemaining(const proto::Manifest& manifest) const {
+    RemainingGroups remaining;
+    if (!IsCurrent(manifest)) return remaining;
+    const ShardLayout layout(manifest, plan_.shards.boundaries);
+    for (const proto::SegmentInfo* segment : layout.GetUnshardedSegments()) {
+      if (segment->fingerprint() == map_.fingerprint()) {
+        remaining.first.push_back({{segment}});
+      }
+    }
+    for (size_t i = 0; i < is_finished_.size(); ++i) {
+      PlacementGroup shard = layout.GetShards()[i];
+      std::erase_if(shard.segments, [&](const proto::SegmentInfo* segment) {
+        return !plan_.is_rewritten[i] &&
+               segment->segment_id() <= plan_.max_kept_segment_id;
+      });
+      if (!is_finished_[i] && !shard.segments.empty() &&
+          (plan_.is_rewritten[i] || HasOverlappingSegments(shard))) {
+        remaining.later.push_back(std::move(shard));
+      }
+    }
+    return remaining;
+  }
+
+  Task<absl::Status> RunStep(const Transaction& transaction) {
+    const Scope& scope = transaction.GetScope();
+    const auto manifest = scope.term.GetManifest();
+    const Segments& sources = transaction.GetSegments();
+    LogInfo("collection %s: rewriting %d rows of %d segments into %d shards",
+            scope.term.GetCollection()->GetName(), CountUnmarkedRows(sources),
+            sources.size(), is_finished_.size());
+    SIVF_CO_ASSIGN_OR_RETURN(Segments outputs,
+                             co_await BuildShardSegments(
+                                 scope, plan_.shards, sources,
+                                 GetMaxSegmentRowCount(manifest->settings())));
+    proto::CommitTransactions edit;
+    RemoveSegments(sources, edit);
+    transaction.AddSegments(std::move(outputs), edit);
+    SIVF_CO_RETURN_IF_ERROR(co_await Commit(transaction, std::move(edit)));
+    const ListBoundaries& boundaries = plan_.shards.boundaries;
+    for (const proto::SegmentInfo& source : sources) {
+      const auto end =
+          std::ranges::upper_bound(boundaries, source.list_begin());
+      if (source.list_end() <= *end) {
+        is_finished_[end - boundaries.begin() - 1] = true;
+      }
+    }
+    co_return absl::OkStatus();
+  }
+
+  // Commits the shards if they differ and no step has had to move a row.
+  Task<absl::Status> CommitMap(Term& term) const {
+    if (!NeedsMap(*term.GetManifest())) co_return absl::OkStatus();
+    SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                             co_await LockSegments(term, {}));
+    co_return co_await Commit(*transaction, {});
+  }
+
+ private:
+  // A job may run between two steps of background work, and void its plan.
+  bool IsCurrent(const proto::Manifest& manifest) const {
+    return manifest.current_fingerprint() == map_.fingerprint() &&
+           (AreEqual(manifest.shard_map(), initial_map_) ||
+            AreEqual(manifest.shard_map(), map_));
+  }
+
+  bool NeedsMap(const proto::Manifest& manifest) const {
+    return IsCurrent(manifest) && !AreEqual(manifest.shard_map(), map_);
+  }
+
+  Task<absl::Status> Commit(const Transaction& transaction,
+                            proto::CommitTransactions edit) const {
+    if (NeedsMap(*transaction.GetScope().term.GetManifest())) {
+      *edit.mutable_shard_map() = map_;
+    }
+    return transaction.Commit(std::move(edit));
+  }
+
+  const ShufflePlan plan_;
+  const proto::ShardMap initial_map_;
+  const proto::ShardMap map_;
+  std::vector<bool> is_finished_;  // For each shard.
+};
+
+}  // namespace
+
+Task<absl::StatusOr<ShufflePlan>> PlanShuffle(const StepRunner& runner,
+                                              const Transaction& transaction,
+                                              Segments segments, bool is_full) {
+  const Scope& scope = transaction.GetScope();
+  Term& term = scope.term;
+  const auto manifest = term.GetManifest();
+  std::erase_if(segments, [&](const proto::SegmentInfo& segment) {
+    return segment.fingerprint() != manifest->current_fingerprint();
   });
-  if (current.empty()) co_return others;
-  SIVF_CO_ASSIGN_OR_RETURN(
-      std::vector<NodeIds> holders,
-      ChooseShardHolders(scope.term, layout, sizes, previous.empty(),
-                         std::move(placement)));
-  SIVF_CO_RETURN_IF_ERROR(co_await RewriteIntoShards(
-      transaction, current, layout, std::move(holders), edit));
-  co_return others;
+  ListSizes sizes({});
+  SIVF_CO_ASSIGN_OR_RETURN(const ListBoundaries boundaries,
+                           co_await ChooseBoundaries(scope, segments, sizes));
+  ShufflePlan plan{.max_kept_segment_id = manifest->last_segment_id()};
+  if (boundaries.empty()) {
+    proto::CommitTransactions edit;
+    edit.mutable_shard_map();
+    SIVF_CO_RETURN_IF_ERROR(co_await transaction.Commit(std::move(edit)));
+    co_return plan;
+  }
+  if (ShardLayout(*manifest).GetShards().empty()) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        plan.shards,
+        PlaceNewShards(term,
+                       *FindModel(*manifest, manifest->current_fingerprint()),
+                       boundaries));
+  } else {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        plan.shards, co_await PlaceCurrentShards(term, boundaries,
+                                                 sizes.CountRows(boundaries)));
+  }
+  plan.is_rewritten = co_await RunPlanning(term, segments.size(), [&] {
+    if (!is_full) return std::vector<bool>(boundaries.size() - 1);
+    const ShardLayout layout(*manifest, boundaries);
+    std::vector<bool> is_rewritten = FindFragmentedShards(
+        layout, segments, sizes, GetMaxSegmentRowCount(manifest->settings()));
+    // No shard is finished while a segment spans a boundary.
+    if (!runner.FitsInOneStep(*manifest) &&
+        std::ranges::all_of(segments, [&](const proto::SegmentInfo& segment) {
+          return layout.FindSegmentShard(segment).has_value();
+        })) {
+      SkipFinishedShards(layout, scope.job_id, is_rewritten);
+    }
+    return is_rewritten;
+  });
+  SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
+  SIVF_CO_RETURN_IF_ERROR(co_await AbortTransaction(term, transaction.GetId()));
+  co_return plan;
+}
+
+Task<absl::Status> ShuffleSegments(StepRunner& runner, ShufflePlan plan) {
+  if (!plan.shards.HasShards()) co_return absl::OkStatus();
+  Term& term = runner.GetScope().term;
+  Shuffle shuffle(*term.GetManifest(), std::move(plan));
+  SIVF_CO_RETURN_IF_ERROR(co_await runner.RunSteps(
+      [&](const proto::Manifest& manifest) {
+        return shuffle.FindRemaining(manifest);
+      },
+      [&](const Transaction& transaction, const std::vector<Segments>&) {
+        return shuffle.RunStep(transaction);
+      }));
+  co_return co_await shuffle.CommitMap(term);
 }
 
 Task<absl::Status> ReshardCollection(Term& term) {
@@ -247,14 +289,15 @@ Task<absl::Status> ReshardCollection(Term& term) {
       segment_ids.push_back(segment.segment_id());
     }
   }
+  const Scope scope{.term = term, .yields_to_jobs = true};
+  StepRunner runner(scope);
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockSegments(term, std::move(segment_ids)));
-  proto::CommitTransactions edit;
-  SIVF_CO_RETURN_IF_ERROR(
-      (co_await ShuffleSegments(*transaction, transaction->GetSegments(),
-                                /*is_full=*/false, edit))
-          .status());
-  co_return co_await transaction->Commit(std::move(edit));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      ShufflePlan plan,
+      co_await PlanShuffle(runner, *transaction, transaction->GetSegments(),
+                           /*is_full=*/false));
+  co_return co_await ShuffleSegments(runner, std::move(plan));
 }
 
 }  // namespace sivf

@@ -1,25 +1,38 @@
 // Rewrites segments of the current model into the shards of the list-range
-// layout. Each output segment is built on a holder of its shard, from one list
-// range of every input.
+// layout, in steps.
 
 #pragma once
 
-#include "controller/steps/transaction.h"
+#include <vector>
+
+#include "controller/steps/shard_step.h"
+#include "controller/steps/step_runner.h"
 
 namespace sivf {
 
-// Chooses the shards, and adds them to `edit` together with the replacement of
-// the locked segments that span a boundary. With `is_full`, also rewrites each
-// shard that has deleted rows or more segments than it needs. Yields the
-// segments that remain outside of shards.
+struct ShufflePlan {
+  ShardPlan shards;
+  // For each shard, whether all its segments are rewritten.
+  std::vector<bool> is_rewritten;
+  // The other shards keep their segments up to this ID.
+  SegmentId max_kept_segment_id = 0;
+};
+
+// Chooses the shards, and ends `transaction`. Commits their removal if the
+// collection needs none. With `is_full`, the plan also rewrites each shard that
+// has deleted rows or more segments than it needs.
 //
 // `segments` are those that `transaction` locks, and include all of the current
 // model. `is_full` requires an exact `deleted_row_count`.
-Task<absl::StatusOr<Segments>> ShuffleSegments(const Transaction& transaction,
-                                               Segments segments, bool is_full,
-                                               proto::CommitTransactions& edit);
+Task<absl::StatusOr<ShufflePlan>> PlanShuffle(const StepRunner& runner,
+                                              const Transaction& transaction,
+                                              Segments segments, bool is_full);
 
-// Runs ShuffleSegments as background work, and commits it.
+// Replaces the segments that span a boundary. Then rewrites the shards that
+// `plan` names, and joins the pieces that the steps have left in the others.
+Task<absl::Status> ShuffleSegments(StepRunner& runner, ShufflePlan plan);
+
+// Runs PlanShuffle and ShuffleSegments as background work.
 Task<absl::Status> ReshardCollection(Term& term);
 
 }  // namespace sivf

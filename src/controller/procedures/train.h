@@ -6,8 +6,8 @@
 
 namespace sivf {
 
-// Trains a new model and rebuilds all segments with it, including those that
-// are flushed meanwhile. One commit swaps them in and publishes the job. A
+// Trains a new model and rebuilds all segments with it, in steps. The first
+// step makes the model current, so a later attempt continues with it. A
 // `list_count` of 0 selects the collection's.
 Task<absl::Status> TrainCollection(const Scope& job, uint32_t list_count);
 

@@ -1,6 +1,7 @@
 #include "controller/steps/bitmap_step.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "controller/steps/worker_calls.h"
@@ -42,9 +43,12 @@ Task<absl::StatusOr<Segments>> TryReplaceBitmaps(const Scope& scope,
                            co_await BuildBitmaps(scope, plan));
   const auto manifest = scope.term.GetManifest();
   Placement placement(*manifest, scope.term.GetNodes().GetWorkerZones());
+  NodeIds workers;
   for (auto& [segment, destinations] : copies) {
     if (destinations.empty()) continue;
-    SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
+    if (workers.empty()) {
+      SIVF_CO_ASSIGN_OR_RETURN(workers, SelectWorkers(scope.term));
+    }
     const size_t removed_count = std::erase_if(
         destinations,
         [&](const NodeId& id) { return !ContainsNode(workers, id); });
@@ -59,7 +63,53 @@ Task<absl::StatusOr<Segments>> TryReplaceBitmaps(const Scope& scope,
                                      {.model = plan.model});
 }
 
+Task<absl::StatusOr<Segments>> TrySelectSegments(const Scope& scope,
+                                                 const Segments& segments,
+                                                 const IdRanges& ids) {
+  SIVF_CO_ASSIGN_OR_RETURN(const auto assignments,
+                           AssignToHolders(scope.term, segments));
+  const Duration timeout =
+      EstimateTaskTimeout(scope, CountUnmarkedRows(segments), 0);
+  std::vector<Task<absl::StatusOr<proto::FindSegmentsWithIdsResponse>>> tasks;
+  for (const auto& [node_id, indexes] : assignments) {
+    proto::FindSegmentsWithIdsRequest request;
+    for (const size_t index : indexes) {
+      request.add_segment_ids(segments[index].segment_id());
+    }
+    request.mutable_id_bounds()->Add(ids.GetBounds().begin(),
+                                     ids.GetBounds().end());
+    tasks.push_back(CallWorker(scope, node_id, kFindSegmentsWithIds,
+                               std::move(request), timeout));
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const auto responses,
+      co_await CollectResults(scope.term.GetLoop(), std::move(tasks)));
+  std::set<SegmentId> found_ids;
+  for (const proto::FindSegmentsWithIdsResponse& response : responses) {
+    found_ids.insert(response.segment_ids().begin(),
+                     response.segment_ids().end());
+  }
+  Segments selected;
+  for (const proto::SegmentInfo& segment : segments) {
+    if (found_ids.contains(segment.segment_id())) selected.push_back(segment);
+  }
+  co_return selected;
+}
+
 }  // namespace
+
+Task<absl::StatusOr<Segments>> SelectSegmentsWithIds(const Scope& scope,
+                                                     const Segments& segments,
+                                                     const IdRanges& ids) {
+  Segments candidates;
+  for (const proto::SegmentInfo& segment : segments) {
+    if (ids.Overlaps(segment.min_row_id(), segment.max_row_id())) {
+      candidates.push_back(segment);
+    }
+  }
+  co_return co_await RetryStep(
+      scope, [&] { return TrySelectSegments(scope, candidates, ids); });
+}
 
 Task<absl::StatusOr<std::vector<SegmentCopy>>> BuildBitmaps(
     const Scope& scope, const BitmapPlan& plan) {

@@ -7,6 +7,7 @@
 
 #include "controller/steps/install_step.h"
 #include "controller/term.h"
+#include "metadata/id_ranges.h"
 
 namespace sivf {
 
@@ -29,6 +30,12 @@ struct BitmapPlan {
   // their bitmaps may disagree with their counts.
   bool is_count_only = false;
 };
+
+// Yields those of the locked `segments` that have a live row with one of `ids`.
+// Each is read only on one of its holders.
+Task<absl::StatusOr<Segments>> SelectSegmentsWithIds(const Scope& scope,
+                                                     const Segments& segments,
+                                                     const IdRanges& ids);
 
 // Makes one attempt to write each bitmap on one holder of its segment. Yields
 // the targets in order. One whose bitmap changed has its present holders as

@@ -1,11 +1,13 @@
 #include "controller/steps/build_step.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <utility>
 
 #include "controller/policy/calibration_policy.h"
 #include "controller/steps/install_step.h"
+#include "controller/steps/task_scheduler.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
 #include "metadata/task_methods.h"
@@ -30,54 +32,46 @@ class SegmentBuilder {
  public:
   SegmentBuilder(const Scope& scope, const BuildPlan& plan,
                  Placement& placement)
-      : scope_(scope),
+      : term_(scope.term),
         plan_(plan),
         placement_(placement),
-        pacer_(scope.term.GetLoop(), plan.pacing, plan.inputs.size()),
         outputs_(plan.inputs.size()) {}
 
-  // Yields the first error of any input, and starts none after it.
-  Task<absl::Status> BuildInputs(const std::vector<size_t>& indexes,
-                                 size_t max_concurrency) {
-    return RunConcurrently(
-        scope_.term.GetLoop(), indexes.size(), max_concurrency,
-        [this, &indexes](size_t i) { return BuildInput(indexes[i]); });
+  // A TaskAttempt.
+  Task<absl::Status> BuildInput(const Scope& scope, size_t index,
+                                const NodeId& idle_node_id) {
+    RowPartition* const partition = plan_.partition;
+    if (partition != nullptr) {
+      SIVF_CO_RETURN_IF_ERROR(co_await partition->PrepareRuns());
+    }
+    auto output =
+        co_await TryBuildInput(scope, plan_.inputs[index], idle_node_id);
+    if (partition != nullptr && absl::IsAborted(output.status())) {
+      partition->ReportUnreadableRun();
+    }
+    SIVF_CO_ASSIGN_OR_RETURN(outputs_[index], std::move(output));
+    co_return absl::OkStatus();
   }
 
-  void ReportProgress(size_t finished_count) const {
-    scope_.ReportProgress(absl::StrFormat("building segments: %d of %d done",
-                                          finished_count, outputs_.size()));
-  }
-
-  Segments JoinOutputs() const {
+  Segments JoinOutputs() {
     Segments segments;
-    for (const Segments& output : outputs_) {
-      segments.insert(segments.end(), output.begin(), output.end());
+    for (Segments& output : outputs_) {
+      std::ranges::move(output, std::back_inserter(segments));
     }
     return segments;
   }
 
  private:
-  Task<absl::Status> BuildInput(size_t index) {
-    co_await pacer_.WaitForStart();
-    SIVF_CO_RETURN_IF_ERROR(first_error_);
-    auto output = co_await RetryStep(
-        scope_, [&] { return TryBuildInput(plan_.inputs[index]); });
-    first_error_.Update(output.status());
-    SIVF_CO_RETURN_IF_ERROR(first_error_);
-    outputs_[index] = *std::move(output);
-    ReportProgress(++finished_count_);
-    co_return absl::OkStatus();
-  }
-
   size_t GetReplicationFactor() const {
-    return scope_.term.GetManifest()->settings().replication_factor();
+    return term_.GetManifest()->settings().replication_factor();
   }
 
   // The holders of the first output are chosen before the build, so that one of
   // them builds and no copy is wasted.
-  Task<absl::StatusOr<Segments>> TryBuildInput(const TaskInput& input) {
-    SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope_.term));
+  Task<absl::StatusOr<Segments>> TryBuildInput(const Scope& scope,
+                                               const TaskInput& input,
+                                               const NodeId& idle_node_id) {
+    SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(term_));
     const uint64_t reserved_row_count =
         std::min(input.row_count, plan_.max_segment_rows);
     NodeIds holders = input.shard_node_ids;
@@ -87,7 +81,8 @@ class SegmentBuilder {
         std::move(holders), GetReplicationFactor(), reserved_row_count, workers,
         input.local_node_ids);
     placement_.AddSegment(holders, reserved_row_count);
-    auto response = co_await BuildOnNode(ChooseBuilder(holders, input), input);
+    auto response = co_await BuildOnNode(
+        scope, ChooseBuilder(holders, input, idle_node_id), input);
     placement_.RemoveSegment(holders, reserved_row_count);
     SIVF_CO_RETURN_IF_ERROR(response.status());
 
@@ -104,7 +99,7 @@ class SegmentBuilder {
                             segment.row_count());
     }
     auto segments = co_await InstallSegments(
-        scope_, copies,
+        scope, copies,
         {.model = &plan_.model,
          .max_bytes_per_second =
              plan_.pacing == Pacing::kPaced ? kPacedBytesPerSecond : 0});
@@ -116,13 +111,14 @@ class SegmentBuilder {
     co_return segments;
   }
 
-  NodeId ChooseBuilder(NodeIds holders, const TaskInput& input) {
+  NodeId ChooseBuilder(NodeIds holders, const TaskInput& input,
+                       const NodeId& idle_node_id) {
     // Each attempt would otherwise fail on the same full disk.
-    if (NodeIds responsive =
-            scope_.term.GetNodes().SelectResponsive(holders, 1);
+    if (NodeIds responsive = term_.GetNodes().SelectResponsive(holders, 1);
         !responsive.empty()) {
       holders = std::move(responsive);
     }
+    if (ContainsNode(holders, idle_node_id)) return idle_node_id;
     if (!input.shard_node_ids.empty()) return holders.front();
     const NodeId& builder =
         *std::ranges::min_element(holders, {}, [&](const NodeId& node_id) {
@@ -134,24 +130,24 @@ class SegmentBuilder {
   }
 
   Task<absl::StatusOr<proto::BuildSegmentsResponse>> BuildOnNode(
-      const NodeId& node_id, const TaskInput& input) const {
+      const Scope& scope, const NodeId& node_id, const TaskInput& input) const {
     proto::BuildSegmentsRequest request;
     AppendSources(input, *request.mutable_sources());
+    if (plan_.partition != nullptr) {
+      plan_.partition->AppendSources(input.lists, *request.mutable_sources());
+    }
     *request.mutable_model() = plan_.model;
     request.set_max_segment_rows(plan_.max_segment_rows);
     return CallWorker(
-        scope_, node_id, kBuildSegments, std::move(request),
-        EstimateTaskTimeout(scope_, input.row_count, plan_.model.list_count()));
+        scope, node_id, kBuildSegments, std::move(request),
+        EstimateTaskTimeout(scope, input.row_count, plan_.model.list_count()));
   }
 
-  const Scope& scope_;
+  Term& term_;
   const BuildPlan& plan_;
   Placement& placement_;
-  TaskPacer pacer_;
   std::vector<Segments> outputs_;
   std::map<NodeId, uint64_t> built_row_counts_;
-  size_t finished_count_ = 0;
-  absl::Status first_error_;
 };
 
 size_t ChooseConcurrency(const Term& term, const BuildPlan& plan) {
@@ -181,26 +177,18 @@ void AddModelToEdit(const proto::Manifest& manifest,
 Task<absl::StatusOr<Segments>> BuildSegments(const Scope& scope, BuildPlan plan,
                                              Placement& placement) {
   SegmentBuilder builder(scope, plan, placement);
-  builder.ReportProgress(0);
-  // Each builder of shards has its own queue, so a slow one idles no other. The
-  // inputs that any worker may build share the queue with the empty name.
-  std::map<NodeId, std::vector<size_t>> queues;
-  for (size_t i = 0; i < plan.inputs.size(); ++i) {
-    const NodeIds& holders = plan.inputs[i].shard_node_ids;
-    queues[holders.empty() ? NodeId() : holders.front()].push_back(i);
+  Schedule schedule{.name = "building segments",
+                    .tasks_per_node = plan.pacing == Pacing::kPaced
+                                          ? 1
+                                          : kShardTasksPerWorker,
+                    .shared_task_count = ChooseConcurrency(scope.term, plan),
+                    .pacing = plan.pacing};
+  for (const TaskInput& input : plan.inputs) {
+    schedule.tasks.push_back({input.shard_node_ids, input.row_count});
   }
-  const size_t shard_concurrency =
-      plan.pacing == Pacing::kPaced ? 1 : kShardTasksPerWorker;
-  std::vector<Task<absl::Status>> tasks;
-  for (const auto& [node_id, indexes] : queues) {
-    tasks.push_back(builder.BuildInputs(
-        indexes, node_id.empty() ? ChooseConcurrency(scope.term, plan)
-                                 : shard_concurrency));
-  }
-  for (const absl::Status& status :
-       co_await WaitForAll(scope.term.GetLoop(), std::move(tasks))) {
-    SIVF_CO_RETURN_IF_ERROR(status);
-  }
+  SIVF_CO_RETURN_IF_ERROR(co_await RunSchedule(
+      scope, std::move(schedule),
+      std::bind_front(&SegmentBuilder::BuildInput, &builder)));
   co_return builder.JoinOutputs();
 }
 

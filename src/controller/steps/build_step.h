@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "controller/pacing.h"
+#include "controller/steps/partition_step.h"
 #include "controller/steps/task_input.h"
 #include "controller/steps/training_step.h"
 #include "controller/term.h"
@@ -24,6 +25,8 @@ struct BuildPlan {
   proto::ModelInfo model;
   uint64_t max_segment_rows = 0;
   Pacing pacing = Pacing::kFullSpeed;
+  // Unless null, each task also reads the `lists` of its input from these runs.
+  RowPartition* partition = nullptr;
 };
 
 // Builds the segments of all inputs in parallel, syncs each on

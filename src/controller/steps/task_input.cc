@@ -1,6 +1,7 @@
 #include "controller/steps/task_input.h"
 
 #include <algorithm>
+#include <unordered_map>
 #include <utility>
 
 namespace sivf {
@@ -73,6 +74,53 @@ std::vector<TaskInput> SplitImportParts(const ImportParts& parts,
     }
   }
   return inputs;
+}
+
+std::vector<TaskInput> MakeInputPerPart(const ImportParts& parts) {
+  std::vector<TaskInput> inputs;
+  for (const proto::ImportPartInfo& part : parts) {
+    if (part.row_count() == 0) continue;
+    TaskInput& input = inputs.emplace_back();
+    input.row_count = part.row_count();
+    input.local_node_ids = GetPartHolders(part);
+    auto& range = *input.sources.emplace_back().mutable_part_range();
+    *range.mutable_part() = part;
+    range.set_row_end(part.row_count());
+  }
+  return inputs;
+}
+
+std::vector<TaskInput> GroupByHolder(std::vector<TaskInput> inputs,
+                                     const NodeIds& workers,
+                                     uint64_t max_row_count) {
+  struct Load {
+    uint64_t row_count = 0;
+    size_t group_index = SIZE_MAX;  // Of its last group.
+  };
+  std::unordered_map<NodeId, Load> loads;
+  for (const NodeId& node_id : workers) loads.try_emplace(node_id);
+  std::vector<TaskInput> groups;
+  for (TaskInput& input : inputs) {
+    NodeIds& holders = input.local_node_ids;
+    std::erase_if(holders,
+                  [&](const NodeId& id) { return !loads.contains(id); });
+    const NodeId& node_id = *std::ranges::min_element(
+        holders.empty() ? workers : holders, {},
+        [&](const NodeId& id) { return loads[id].row_count; });
+    Load& load = loads[node_id];
+    if (load.group_index == SIZE_MAX ||
+        groups[load.group_index].row_count + input.row_count > max_row_count) {
+      load.group_index = groups.size();
+      groups.push_back({.local_node_ids = {node_id}});
+    }
+    TaskInput& group = groups[load.group_index];
+    for (proto::RowSource& source : input.sources) {
+      group.sources.push_back(std::move(source));
+    }
+    group.row_count += input.row_count;
+    load.row_count += input.row_count;
+  }
+  return groups;
 }
 
 }  // namespace sivf

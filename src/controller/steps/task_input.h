@@ -8,11 +8,10 @@
 
 #include "controller/policy/compaction_policy.h"
 #include "controller/policy/placement.h"
+#include "metadata/import_parts.h"
 #include "sivf/worker_task.pb.h"
 
 namespace sivf {
-
-using ImportParts = google::protobuf::RepeatedPtrField<proto::ImportPartInfo>;
 
 // The rows that one task reads.
 struct TaskInput {
@@ -46,5 +45,16 @@ void AppendSources(
 // rows and a last one with the remainder.
 std::vector<TaskInput> SplitImportParts(const ImportParts& parts,
                                         uint64_t max_row_count);
+
+// Returns one input for each of `parts` that has a row.
+std::vector<TaskInput> MakeInputPerPart(const ImportParts& parts);
+
+// Joins `inputs` into groups of up to `max_row_count` rows, or of one input,
+// which one of `workers` stores. That worker is a group's only
+// `local_node_ids`. Each keeps the order of `inputs`, and the workers get
+// similar numbers of rows. Requires a worker.
+std::vector<TaskInput> GroupByHolder(std::vector<TaskInput> inputs,
+                                     const NodeIds& workers,
+                                     uint64_t max_row_count);
 
 }  // namespace sivf

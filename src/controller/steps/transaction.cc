@@ -51,14 +51,20 @@ bool IsOwnedByJob(Term& term, const proto::Transaction& transaction) {
 
 // A transaction without locks is a calibration, which a job invalidates, or the
 // spill of an import's record, which is short.
-bool HasConflict(const proto::Transaction& transaction, JobLocks locks) {
+bool HasConflict(const proto::Transaction& transaction, const JobLocks& locks) {
+  if (std::ranges::any_of(transaction.segment_ids(), [&](SegmentId id) {
+        return std::ranges::binary_search(locks.segment_ids, id);
+      })) {
+    return true;
+  }
   if (!transaction.locks_tail()) return locks.segments;
   return locks.tail || (locks.segments && !transaction.segment_ids().empty());
 }
 
-bool MustWaitForLocks(Term& term, JobLocks locks) {
+bool MustWaitForLocks(Term& term, const JobLocks& locks) {
   const Term::TransactionTable& table = term.GetTransactions();
-  return (locks.segments && table.has_urgent_fold) ||
+  return ((locks.segments || !locks.segment_ids.empty()) &&
+          table.has_urgent_fold) ||
          std::ranges::any_of(term.GetManifest()->transactions(),
                              [&](const proto::Transaction& transaction) {
                                return table.unpreemptible_ids.contains(
@@ -67,31 +73,17 @@ bool MustWaitForLocks(Term& term, JobLocks locks) {
                              });
 }
 
-proto::BeginTransaction MakeLockRequest(Term& term, JobLocks locks) {
+proto::BeginTransaction MakeLockRequest(const JobLocks& locks) {
   proto::BeginTransaction request;
   request.set_lock_tail(locks.tail);
-  if (!locks.segments) return request;
-  const auto manifest = term.GetManifest();
-  std::vector<SegmentId> owned_ids;
-  for (const proto::Transaction& transaction : manifest->transactions()) {
-    if (!IsOwnedByJob(term, transaction)) continue;
-    owned_ids.insert(owned_ids.end(), transaction.segment_ids().begin(),
-                     transaction.segment_ids().end());
-  }
-  if (owned_ids.empty()) {
-    request.set_lock_all_segments(true);
-    return request;
-  }
-  std::ranges::sort(owned_ids);
-  for (const proto::SegmentInfo& segment : manifest->segments()) {
-    if (!std::ranges::binary_search(owned_ids, segment.segment_id())) {
-      request.add_segment_ids(segment.segment_id());
-    }
-  }
+  request.set_lock_all_segments(locks.segments);
+  request.mutable_segment_ids()->Add(locks.segment_ids.begin(),
+                                     locks.segment_ids.end());
   return request;
 }
 
-Task<TransactionResult> PreemptAndBegin(const Scope& job, JobLocks locks) {
+Task<TransactionResult> PreemptAndBegin(const Scope& job,
+                                        const JobLocks& locks) {
   const auto manifest = job.term.GetManifest();
   for (const proto::Transaction& transaction : manifest->transactions()) {
     if (!IsOwnedByJob(job.term, transaction) &&
@@ -101,7 +93,7 @@ Task<TransactionResult> PreemptAndBegin(const Scope& job, JobLocks locks) {
     }
   }
   co_return co_await BeginTransaction(job.term, job.job_id,
-                                      MakeLockRequest(job.term, locks));
+                                      MakeLockRequest(locks));
 }
 
 void AppendWithBaseIndex(
@@ -134,6 +126,12 @@ Transaction::Transaction(const Scope& scope, Segments segments)
 Transaction::~Transaction() {
   scope_.term.GetTransactions().job_ids.erase(GetId());
   scope_.term.GetTransactions().unpreemptible_ids.erase(GetId());
+  scope_.term.GetTransactions().history_exempt_ids.erase(GetId());
+  scope_.term.GetTransactions().history_aborted_ids.erase(GetId());
+}
+
+void Transaction::PreventHistoryAbort() const {
+  scope_.term.GetTransactions().history_exempt_ids.insert(GetId());
 }
 
 void Transaction::PreventPreemption() const {

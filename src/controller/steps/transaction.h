@@ -25,6 +25,9 @@ class Transaction {
   // Makes a job wait for this background transaction instead of aborting it.
   void PreventPreemption() const;
 
+  // Keeps this transaction open even if that fills the change history.
+  void PreventHistoryAbort() const;
+
   // Returns the locked segments, by ascending ID.
   const Segments& GetSegments() const { return segments_; }
 
@@ -52,7 +55,8 @@ Task<TransactionResult> LockTail(Term& term,
 
 struct JobLocks {
   bool tail = false;
-  bool segments = false;  // All that the job has not locked already.
+  bool segments = false;               // All of them.
+  std::vector<SegmentId> segment_ids;  // Ascending.
 };
 
 // Begins a transaction of the job, and first aborts the background work that

@@ -56,11 +56,20 @@ proto::TaskScope MakeTaskScope(const Scope& scope) {
 Task<absl::Status> WatchCall(const Scope& scope, const NodeId& node_id,
                              Notifier& finished,
                              std::function<bool()> is_finished) {
+  const MonotonicTime start_time = scope.term.GetLoop().GetTime();
   while (!is_finished()) {
     SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
     if (!scope.term.GetNodes().IsLive(node_id)) {
       co_return absl::UnavailableError(absl::StrFormat(
           "node %s has lost its lease or is unreachable", node_id));
+    }
+    const Duration elapsed = scope.term.GetLoop().GetTime() - start_time;
+    if (scope.abandons_call && scope.abandons_call(node_id, elapsed)) {
+      co_return RecordCallFailure(
+          scope, node_id,
+          absl::UnavailableError(absl::StrFormat(
+              "no response after %d s, far longer than other workers need",
+              elapsed / 1s)));
     }
     co_await finished.WaitUntil(scope.term.GetLoop().GetTime() +
                                 kWatchInterval);

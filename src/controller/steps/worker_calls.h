@@ -35,7 +35,7 @@ class Backoff {
 };
 
 // Returns whether another attempt would fail in the same way: the input is
-// invalid, or the only copy of an import part is lost.
+// invalid, or every copy of an import part is lost.
 inline bool IsPermanent(const absl::Status& status) {
   return absl::IsInvalidArgument(status) || absl::IsDataLoss(status);
 }
@@ -51,7 +51,7 @@ namespace internal {
 proto::TaskScope MakeTaskScope(const Scope& scope);
 
 // Yields OK once `is_finished` holds, or an error soon after the scope ends or
-// the node becomes absent.
+// abandons the call, or the node becomes absent.
 Task<absl::Status> WatchCall(const Scope& scope, const NodeId& node_id,
                              Notifier& finished,
                              std::function<bool()> is_finished);

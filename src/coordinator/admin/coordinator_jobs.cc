@@ -11,8 +11,8 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/request_checks.h"
 #include "metadata/import_edits.h"
+#include "metadata/import_parts.h"
 #include "metadata/manifest.h"
-#include "metadata/worker_methods.h"
 #include "service/expired_job.h"
 
 namespace sivf {
@@ -64,44 +64,10 @@ bool IsCreatedByRestore(const ClusterView& view, const Collection& collection,
          entry->second.restore_token() == restore_token;
 }
 
-// Yields this node if it is a worker, or else a live worker. Avoids stalled
-// disks, and this node if it lacks a lease, since the controller takes their
-// parts for lost.
-Task<absl::StatusOr<NodeId>> ChooseStagingNode(
-    const NodeContext& context, const ClusterDirectory& directory,
-    bool is_local_node_reachable) {
-  constexpr Duration kPingTimeout = 1s;
-  const std::shared_ptr<const ClusterView> view = directory.GetView();
-  std::vector<NodeId> node_ids;
-  bool is_local_node_usable = false;
-  for (const auto& [node_id, member] : view->members) {
-    if (!member.AcceptsSegments()) continue;
-    if (node_id == context.node_id) {
-      is_local_node_usable = is_local_node_reachable;
-    } else if (member.is_live) {
-      node_ids.push_back(node_id);
-    }
-  }
-  if (!node_ids.empty()) {
-    std::swap(node_ids.front(),
-              node_ids[context.loop.GenerateRandomBits() % node_ids.size()]);
-  }
-  if (is_local_node_usable) {
-    node_ids.insert(
-        directory.IsStoreAvailable() ? node_ids.begin() : node_ids.end(),
-        context.node_id);
-  }
-  if (node_ids.empty()) co_return absl::UnavailableError("no worker is live");
-  for (const NodeId& node_id : node_ids) {
-    const auto ping = co_await context.GetRpc().Call(
-        node_id, kPing, {}, context.loop.GetTime() + kPingTimeout);
-    if (ping.ok() && !ping->is_disk_stalled()) co_return node_id;
-  }
-  co_return node_ids.front();
-}
-
+// Also describes the rows in `info`.
 absl::StatusOr<proto::Rows> EncodePart(
-    const proto::CollectionSettings& settings, ImportPart part) {
+    const proto::CollectionSettings& settings, ImportPart part,
+    proto::ImportPartInfo& info) {
   const size_t row_count = part.rows.GetVectors().GetRowCount();
   const RequestVectors vectors{
       std::move(part.rows.values),
@@ -116,6 +82,7 @@ absl::StatusOr<proto::Rows> EncodePart(
       vectors.field_name + ": attributes", *rows.mutable_attribute_records()));
   rows.mutable_ids()->Add(part.rows.ids.begin(), part.rows.ids.end());
   *rows.mutable_vectors() = ViewAsBytes(vectors.values);
+  DescribePartIds(std::move(part.rows.ids), info);
   return rows;
 }
 
@@ -249,19 +216,14 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
     SIVF_CO_RETURN_IF_ERROR(
         (co_await job.collection->GetFreshSnapshot(deadline)).status());
   }
-  proto::Command command;
-  proto::AddImportPart& addition = *command.mutable_add_import_part();
+  proto::AddImportPart addition;
   addition.set_job_id(job.job_id);
   addition.set_has_centroids(part.has_centroids);
   proto::ImportPartInfo& info = *addition.mutable_part();
   info.set_part_index(part.part_index);
-  info.set_row_count(part.rows.GetVectors().GetRowCount());
   // No task could read the part from a node that accepts no calls.
   const bool is_reachable =
       co_await registry_.GetLogService().ProbeIncomingCalls();
-  SIVF_CO_ASSIGN_OR_RETURN(
-      *info.mutable_node_id(),
-      co_await ChooseStagingNode(context_, directory_, is_reachable));
 
   proto::StageImportPartRequest request;
   request.set_collection_id(job.collection->GetId());
@@ -270,22 +232,18 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   SIVF_CO_ASSIGN_OR_RETURN(
       *request.mutable_rows(),
       co_await RunOn(context_.loop, context_.disk_executor, [&] {
-        return EncodePart(manifest->settings(), std::move(part));
+        return EncodePart(manifest->settings(), std::move(part), info);
       }));
-  const absl::StatusOr<proto::StageImportPartResponse> response =
-      co_await context_.GetRpc().Call(info.node_id(), kStageImportPart, request,
-                                      deadline);
-  // If the job has ended, the log rejects the command and states why.
-  if (response.ok()) {
-    *info.mutable_file() = response->file();
-  } else if (absl::IsNotFound(response.status())) {
-    // The worker's directory has vanished, which must not read as a missing
-    // job.
-    co_return absl::UnavailableError(response.status().message());
-  } else if (!absl::IsAborted(response.status())) {
-    co_return response.status();
+  const absl::Status status = co_await StagePart(
+      context_, directory_, is_reachable, request, deadline, info);
+  // The worker's directory has vanished, which must not read as a missing job.
+  if (absl::IsNotFound(status)) {
+    co_return absl::UnavailableError(status.message());
   }
-  co_return (co_await job.collection->Propose(command, deadline)).status();
+  // If the job has ended, the log rejects the command and states why.
+  if (!status.ok() && !absl::IsAborted(status)) co_return status;
+  co_return co_await part_logger_.LogPart(job.collection, std::move(addition),
+                                          deadline);
 }
 
 Task<absl::Status> Coordinator::CommitImport(std::string job_id,

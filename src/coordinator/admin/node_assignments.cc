@@ -150,7 +150,7 @@ Task<absl::Status> AddPinnedSegments(const NodeContext& context,
 // Overlooks a part that the node has stored and the log has not recorded.
 bool MayHaveFilesOnNode(const proto::Job& job, const NodeId& node_id) {
   const auto is_on_node = [&](const proto::ImportPartInfo& part) {
-    return part.node_id() == node_id;
+    return part.node_id() == node_id || part.copy_node_id() == node_id;
   };
   return HasUnpublishedFiles(job) &&
          (job.state() == proto::Job::RUNNING ||

@@ -26,6 +26,13 @@ struct FileKey {
   // returns 0, which stands for none.
   uint32_t GetChecksumSeed() const;
 
+  // Returns whether the file only carries rows to the task that builds their
+  // segment. Such a file is not synced, since its loss loses no published row.
+  bool HasIntermediateRows() const {
+    return kind == proto::FileReference::IMPORT_PART ||
+           kind == proto::FileReference::ROW_RUN;
+  }
+
   friend auto operator<=>(const FileKey&, const FileKey&) = default;
 
   uint64_t nonce = 0;

@@ -357,8 +357,7 @@ Task<absl::StatusOr<FileVersion>> FileStore::WriteAndRename(
                          ChoosePriority(key, priority));
   SIVF_CO_RETURN_IF_ERROR(co_await write_contents(*file));
   co_return co_await RunOnDisk([&]() -> absl::StatusOr<FileVersion> {
-    // A lost part fails an import that has published nothing.
-    if (key.kind != proto::FileReference::IMPORT_PART) {
+    if (!key.HasIntermediateRows()) {
       SIVF_RETURN_IF_ERROR(file->Sync());
     }
     SIVF_RETURN_IF_ERROR(

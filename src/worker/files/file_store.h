@@ -75,10 +75,10 @@ class FileStore {
       const proto::FileReference& file,
       FileSystem::OpenMode mode = FileSystem::OpenMode::kRead) const;
 
-  // Passes an empty temporary file to `write_contents`, syncs it unless it is
-  // an import part, and renames it, replacing any earlier copy. After an error
-  // the earlier copy remains. Requires the lock. Yields ResourceExhausted if
-  // the disk has no space for `priority`, or for kDeletion if the file is a
+  // Passes an empty temporary file to `write_contents`, syncs it unless it has
+  // intermediate rows, and renames it, replacing any earlier copy. After an
+  // error the earlier copy remains. Requires the lock. Yields ResourceExhausted
+  // if the disk has no space for `priority`, or for kDeletion if the file is a
   // bitmap or an import record. That empties the quarantine of expiring
   // entries.
   Task<absl::Status> WriteFile(FileKey key, DiskPriority priority,

@@ -72,6 +72,10 @@ void EraseRequiredFiles(const proto::Manifest& manifest,
 }
 
 bool IsNeededByOwner(const proto::Manifest& manifest, FileKey key) {
+  if (key.HasIntermediateRows()) {
+    const proto::Job* owner = FindOwnerJob(manifest, key.owner_id);
+    if (owner != nullptr && owner->is_published()) return false;
+  }
   // A job owns its parts and the output of its first attempt.
   const proto::Job* job = FindJob(manifest, key.owner_id);
   const bool is_superseded = job != nullptr && job->attempt_index() != 0 &&
@@ -138,6 +142,11 @@ Task<absl::Status> CollectGarbage(CollectionContext& context,
                                   RecoveryTracker& recoveries,
                                   HeldSegments& held_segments,
                                   HistoryGuard& guard) {
+  std::erase_if(context.runs, [&](const auto& entry) {
+    return !IsNeededByOwner(*context.GetLatestManifest(),
+                            {.owner_id = entry.second->owner_id,
+                             .kind = proto::FileReference::ROW_RUN});
+  });
   SIVF_CO_RETURN_IF_ERROR(co_await guard.LoadRecord());
   SIVF_CO_ASSIGN_OR_RETURN(FileStore::Listing listing,
                            co_await context.store.ListFiles());

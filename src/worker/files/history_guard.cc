@@ -27,7 +27,7 @@ std::vector<std::string> ListUnassignedFiles(const proto::Manifest& manifest,
   }
   std::vector<std::string> names;
   for (const FileKey& key : files) {
-    if (key.kind != proto::FileReference::IMPORT_PART &&
+    if (!key.HasIntermediateRows() &&
         key.kind != proto::FileReference::IMPORT_RECORD) {
       names.push_back(key.GetFileName());
     }

@@ -4,22 +4,28 @@
 #include <array>
 #include <cstring>
 #include <string_view>
+#include <utility>
 
 #include "attributes/record.h"
 #include "base/bytes.h"
 #include "base/crc32c.h"
-#include "worker/tasks/wire_rows.h"
+#include "kernels/float16.h"
 
 namespace sivf {
 namespace {
 
 // Since release 0.3.0.
 constexpr uint32_t kMinSeededFormatVersion = 3;
+// Since release 0.4.0.
+constexpr uint32_t kMinFloat16FormatVersion = 5;
 
 // With attributes, the rows are followed by an AttributeEntry per row, then by
 // their records.
-uint32_t GetFormatVersion(bool has_attributes, uint32_t checksum_seed) {
-  return (checksum_seed == 0 ? 1 : kMinSeededFormatVersion) +
+uint32_t GetFormatVersion(bool has_attributes, uint32_t checksum_seed,
+                          bool is_float16) {
+  const uint32_t float32_version =
+      checksum_seed == 0 ? 1 : kMinSeededFormatVersion;
+  return (is_float16 ? kMinFloat16FormatVersion : float32_version) +
          (has_attributes ? 1 : 0);
 }
 
@@ -43,8 +49,11 @@ std::string_view ViewObjectAsBytes(const T& object) {
   return ViewAsBytes(std::span(&object, 1));
 }
 
-uint64_t GetRecordBytes(size_t dimension) {
-  return GetRowBytes(dimension) + sizeof(uint32_t);
+// Returns the bytes of a row's ID, vector and checksum.
+uint64_t GetRecordBytes(size_t dimension, bool is_float16) {
+  return sizeof(RowId) +
+         (dimension * (is_float16 ? kFloat16ByteCount : sizeof(float))) +
+         sizeof(uint32_t);
 }
 
 // Depends on the file's `seed` and on `position`, so that a row of another file
@@ -54,44 +63,58 @@ uint32_t ComputeRowChecksum(uint32_t seed, std::string_view row,
   return ComputeCrc32c(row, seed ^ static_cast<uint32_t>(position));
 }
 
-void AppendAttributes(const proto::Rows& rows, uint32_t checksum_seed,
+void AppendAttributes(std::span<const PartRow> rows, uint32_t checksum_seed,
                       std::string& contents) {
-  uint64_t offset =
-      contents.size() + (rows.ids_size() * sizeof(AttributeEntry));
-  for (int position = 0; position < rows.ids_size(); ++position) {
-    const std::string_view record =
-        GetAttributeRecord(rows.attribute_records(), position);
+  uint64_t offset = contents.size() + (rows.size() * sizeof(AttributeEntry));
+  for (size_t position = 0; position < rows.size(); ++position) {
+    const std::string_view record = rows[position].attribute_record;
     contents += ViewObjectAsBytes(
         AttributeEntry{offset, static_cast<uint32_t>(record.size()),
                        ComputeRowChecksum(checksum_seed, record, position)});
     offset += record.size();
   }
-  for (const std::string& record : rows.attribute_records()) contents += record;
+  for (const PartRow& row : rows) contents += row.attribute_record;
 }
 
 }  // namespace
 
-std::string SerializePartFile(const proto::Rows& rows, MatrixView vectors,
+std::string SerializePartFile(std::span<const PartRow> rows, size_t dimension,
                               uint32_t checksum_seed) {
-  const std::span<const RowId> ids(rows.ids().data(), vectors.GetRowCount());
-  const bool has_attributes = !rows.attribute_records().empty();
-  const Header header{
-      .format_version = GetFormatVersion(has_attributes, checksum_seed),
-      .dimension = static_cast<uint32_t>(vectors.dimension),
-      .row_count = ids.size()};
+  const bool has_attributes = std::ranges::any_of(
+      rows, [](const PartRow& row) { return !row.attribute_record.empty(); });
+  const bool is_float16 =
+      checksum_seed != 0 && std::ranges::all_of(rows, [](const PartRow& row) {
+        return AreExactInFloat16(row.vector);
+      });
+  const Header header{.format_version = GetFormatVersion(
+                          has_attributes, checksum_seed, is_float16),
+                      .dimension = static_cast<uint32_t>(dimension),
+                      .row_count = rows.size()};
   std::string contents(ViewObjectAsBytes(header));
   contents.reserve(sizeof(Header) +
-                   ids.size() * GetRecordBytes(vectors.dimension));
-  for (size_t position = 0; position < ids.size(); ++position) {
+                   (rows.size() * GetRecordBytes(dimension, is_float16)));
+  std::string narrowed(dimension * kFloat16ByteCount, '\0');
+  for (size_t position = 0; position < rows.size(); ++position) {
     const size_t offset = contents.size();
-    contents += ViewObjectAsBytes(ids[position]);
-    contents += ViewAsBytes(vectors.GetRow(position));
+    contents += ViewObjectAsBytes(rows[position].id);
+    if (is_float16) NarrowToFloat16(rows[position].vector, narrowed.data());
+    contents += is_float16 ? narrowed : ViewAsBytes(rows[position].vector);
     const uint32_t checksum = ComputeRowChecksum(
         checksum_seed, std::string_view(contents).substr(offset), position);
     contents += ViewObjectAsBytes(checksum);
   }
   if (has_attributes) AppendAttributes(rows, checksum_seed, contents);
   return contents;
+}
+
+std::string SerializePartFile(const proto::Rows& rows, MatrixView vectors,
+                              uint32_t checksum_seed) {
+  std::vector<PartRow> views;
+  for (int row = 0; std::cmp_less(row, vectors.GetRowCount()); ++row) {
+    views.push_back({rows.ids(row), vectors.GetRow(row),
+                     GetAttributeRecord(rows.attribute_records(), row)});
+  }
+  return SerializePartFile(views, vectors.dimension, checksum_seed);
 }
 
 absl::StatusOr<PartFile> PartFile::Open(const File& file, uint64_t row_count,
@@ -103,16 +126,18 @@ absl::StatusOr<PartFile> PartFile::Open(const File& file, uint64_t row_count,
   SIVF_RETURN_IF_ERROR(
       file.ReadAt(0, {reinterpret_cast<char*>(&actual), sizeof(actual)}));
   if (actual.format_version < kMinSeededFormatVersion) checksum_seed = 0;
+  const bool is_float16 =
+      checksum_seed != 0 && actual.format_version >= kMinFloat16FormatVersion;
   const bool has_attributes =
       actual.format_version ==
-      GetFormatVersion(/*has_attributes=*/true, checksum_seed);
-  expected.format_version = GetFormatVersion(has_attributes, checksum_seed);
+      GetFormatVersion(/*has_attributes=*/true, checksum_seed, is_float16);
+  expected.format_version =
+      GetFormatVersion(has_attributes, checksum_seed, is_float16);
   if (ViewObjectAsBytes(actual) == ViewObjectAsBytes(expected)) {
-    return PartFile(file,
-                    has_attributes ? sizeof(Header) +
-                                         (row_count * GetRecordBytes(dimension))
-                                   : 0,
-                    checksum_seed);
+    const uint64_t end_offset =
+        sizeof(Header) + (row_count * GetRecordBytes(dimension, is_float16));
+    return PartFile(file, has_attributes ? end_offset : 0, checksum_seed,
+                    is_float16);
   }
   return absl::DataLossError(absl::StrFormat(
       "the header has version %d and %d rows of dimension %d, expected an "
@@ -155,19 +180,16 @@ absl::StatusOr<std::vector<std::string>> PartFile::ReadAttributeRecords(
 absl::Status PartFile::ReadRows(IndexRange positions, RowBatch& rows) const {
   SIVF_ASSIGN_OR_RETURN(const std::vector<std::string> attribute_records,
                         ReadAttributeRecords(positions));
-  const uint64_t row_bytes = GetRowBytes(rows.dimension);
-  const uint64_t record_bytes = GetRecordBytes(rows.dimension);
-  std::vector<float> records(positions.GetSize() * record_bytes /
-                             sizeof(float));
-  SIVF_RETURN_IF_ERROR(
-      file_->ReadAt(sizeof(Header) + positions.begin * record_bytes,
-                    {reinterpret_cast<char*>(records.data()),
-                     records.size() * sizeof(float)}));
-  const MatrixView record_view{records, record_bytes / sizeof(float)};
+  const uint64_t record_bytes = GetRecordBytes(rows.dimension, is_float16_);
+  std::string records(positions.GetSize() * record_bytes, '\0');
+  SIVF_RETURN_IF_ERROR(file_->ReadAt(
+      sizeof(Header) + (positions.begin * record_bytes), records));
+  std::vector<float> vector(rows.dimension);
   for (uint64_t index = 0; index < positions.GetSize(); ++index) {
-    const std::span<const float> record = record_view.GetRow(index);
-    const std::string_view row = ViewAsBytes(record).substr(0, row_bytes);
-    const auto stored_checksum = std::bit_cast<uint32_t>(record.back());
+    const std::string_view row(&records[index * record_bytes],
+                               record_bytes - sizeof(uint32_t));
+    uint32_t stored_checksum = 0;
+    std::memcpy(&stored_checksum, row.data() + row.size(), sizeof(uint32_t));
     const uint32_t checksum =
         ComputeRowChecksum(checksum_seed_, row, positions.begin + index);
     if (checksum != stored_checksum) {
@@ -176,10 +198,13 @@ absl::Status PartFile::ReadRows(IndexRange positions, RowBatch& rows) const {
                           positions.begin + index, checksum, stored_checksum));
     }
     RowId id = 0;
-    std::memcpy(&id, record.data(), sizeof(id));
-    rows.AppendRow(id,
-                   record.subspan(sizeof(id) / sizeof(float), rows.dimension),
-                   GetAttributeRecord(attribute_records, index));
+    std::memcpy(&id, &row.front(), sizeof(id));
+    if (is_float16_) {
+      WidenFloat16(&row[sizeof(id)], vector);
+    } else {
+      std::memcpy(vector.data(), &row[sizeof(id)], row.size() - sizeof(id));
+    }
+    rows.AppendRow(id, vector, GetAttributeRecord(attribute_records, index));
   }
   return absl::OkStatus();
 }

@@ -1,10 +1,12 @@
-// The file format of an uploaded part of an import; see docs/storage.md. Rows
-// have a fixed size and their own checksum, so any range is read directly.
+// The file format of the parts of imports and of runs; see docs/storage.md.
+// Rows have a fixed size and their own checksum, so any range is read directly.
 
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/file_system.h"
@@ -14,8 +16,18 @@
 
 namespace sivf {
 
-// Returns the contents of a part file. `vectors` is the view of those of
-// `rows`. A `checksum_seed` other than 0 ties the contents to one file.
+struct PartRow {
+  RowId id = 0;
+  std::span<const float> vector;
+  std::string_view attribute_record;
+};
+
+// Returns the contents of a part file. A `checksum_seed` other than 0 ties them
+// to one file, which then has float16 components if that is lossless.
+std::string SerializePartFile(std::span<const PartRow> rows, size_t dimension,
+                              uint32_t checksum_seed);
+
+// The same for `rows`, whose vectors `vectors` views.
 std::string SerializePartFile(const proto::Rows& rows, MatrixView vectors,
                               uint32_t checksum_seed = 0);
 
@@ -34,10 +46,11 @@ class PartFile {
 
  private:
   PartFile(const File& file, uint64_t attribute_table_offset,
-           uint32_t checksum_seed)
+           uint32_t checksum_seed, bool is_float16)
       : file_(&file),
         attribute_table_offset_(attribute_table_offset),
-        checksum_seed_(checksum_seed) {}
+        checksum_seed_(checksum_seed),
+        is_float16_(is_float16) {}
 
   // Returns one record per position, or none if the part has no attributes.
   absl::StatusOr<std::vector<std::string>> ReadAttributeRecords(
@@ -46,6 +59,7 @@ class PartFile {
   const File* file_;
   uint64_t attribute_table_offset_;  // 0 if the part has no attributes.
   uint32_t checksum_seed_;
+  bool is_float16_;
 };
 
 }  // namespace sivf

@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "metadata/manifest.h"
 #include "worker/peer_methods.h"
+#include "worker/tasks/run_access.h"
 #include "worker/tasks/wire_rows.h"
 
 namespace sivf {
@@ -48,6 +49,7 @@ Task<absl::StatusOr<RowChunk>> ReadLocalPartRows(
 Task<absl::StatusOr<RowChunk>> ReadLocalRows(
     const TaskContext& task, const proto::ReadRowsRequest& request) {
   if (request.has_part()) co_return co_await ReadLocalPartRows(task, request);
+  if (request.has_runs()) co_return co_await ReadRunRows(task, request);
   CollectionContext& context = task.context;
   const Snapshot snapshot = context.collection->GetLatestSnapshot();
   const proto::SegmentInfo* info = &request.unpublished_segment();
@@ -137,10 +139,16 @@ Task<absl::StatusOr<RowChunk>> ReadRows(const TaskContext& task,
                                         std::vector<NodeId> holder_ids,
                                         std::set<NodeId>& failed_node_ids) {
   absl::StatusOr<RowChunk> chunk;
-  if (!request.has_part() ||
-      request.part().node_id() == task.context.node.node_id) {
+  // A part is lost only if every holder says so.
+  absl::Status transient_error;
+  if ((!request.has_part() && !request.has_runs()) ||
+      std::ranges::count(holder_ids, task.context.node.node_id) > 0) {
     chunk = co_await ReadLocalRows(task, request);
-    if (!absl::IsUnavailable(chunk.status())) co_return chunk;
+    if (absl::IsUnavailable(chunk.status())) {
+      transient_error = chunk.status();
+    } else if (!request.has_part() || !absl::IsDataLoss(chunk.status())) {
+      co_return chunk;
+    }
   }
   holder_ids = task.context.transfer.OrderPeers(std::move(holder_ids));
   std::ranges::partition(holder_ids, [&](const NodeId& holder_id) {
@@ -151,9 +159,14 @@ Task<absl::StatusOr<RowChunk>> ReadRows(const TaskContext& task,
     chunk = co_await ReadRemoteRows(
         task, request, holder_id,
         holder_id == holder_ids.back() ? kLastHolderTimeout : kFailoverTimeout);
-    if (chunk.ok()) break;
+    if (chunk.ok()) co_return chunk;
     failed_node_ids.insert(holder_id);
+    if (!absl::IsDataLoss(chunk.status())) transient_error = chunk.status();
   }
+  // The controller does not take this code for a failure of this worker.
+  if (request.has_runs())
+    co_return absl::AbortedError(chunk.status().message());
+  if (request.has_part() && !transient_error.ok()) co_return transient_error;
   co_return chunk;
 }
 

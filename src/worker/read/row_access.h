@@ -1,4 +1,4 @@
-// Reading rows of a segment or import part, wherever it is stored.
+// Reading rows of a segment, import part or run, wherever it is stored.
 
 #pragma once
 

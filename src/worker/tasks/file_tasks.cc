@@ -45,6 +45,32 @@ bool IsIntactInMemory(const CollectionContext& context,
           absl::IsNotFound(context.cache.GetFileError(GetFileKey(file))));
 }
 
+// Removes a new part from a draining node, whose drain would otherwise wait for
+// the import.
+Task<absl::Status> RefusePartIfDraining(const TaskContext& task, FileKey key) {
+  const absl::Status status = task.CheckNodeActive();
+  if (status.ok()) co_return status;
+  const FileStore::FileLock lock = co_await task.context.store.LockFile(key);
+  SIVF_CO_RETURN_IF_ERROR(co_await task.context.store.RemoveFile(key));
+  co_return status;
+}
+
+Task<absl::Status> InstallPart(const TaskContext& task,
+                               const proto::ImportPartInfo& part,
+                               Throttle& throttle) {
+  if (part.file().kind() != proto::FileReference::IMPORT_PART) {
+    co_return absl::InvalidArgumentError(absl::StrFormat(
+        "a part's file has kind %d, expected IMPORT_PART", part.file().kind()));
+  }
+  const FileKey key = GetFileKey(part.file());
+  {
+    const FileStore::FileLock lock = co_await task.context.store.LockFile(key);
+    SIVF_CO_RETURN_IF_ERROR(co_await task.context.transfer.FetchFile(
+        part.file(), std::vector(1, part.node_id()), throttle));
+  }
+  co_return co_await RefusePartIfDraining(task, key);
+}
+
 bool IsUnpublished(const Snapshot& snapshot, FileKey key) {
   if (key.kind == proto::FileReference::MODEL) return false;
   const proto::Job* job = FindOwnerJob(*snapshot.manifest, key.owner_id);
@@ -87,6 +113,9 @@ Task<absl::StatusOr<proto::InstallFilesResponse>> InstallFiles(
         co_await InstallRecordFile(context, file, throttle));
     SIVF_CO_RETURN_IF_ERROR(task.CheckNodeActive());
   }
+  for (const proto::ImportPartInfo& part : request.parts()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await InstallPart(task, part, throttle));
+  }
   if (!request.models().empty() || !request.segments().empty() ||
       !request.record_files().empty()) {
     SIVF_CO_RETURN_IF_ERROR(co_await context.store.SyncDirectory());
@@ -111,12 +140,7 @@ Task<absl::StatusOr<proto::StageImportPartResponse>> StageImportPart(
   SIVF_CO_ASSIGN_OR_RETURN(
       *response.mutable_file(),
       co_await store.CreateFile(key, contents, task.GetDiskPriority()));
-  if (const absl::Status status = task.CheckNodeActive(); !status.ok()) {
-    // Otherwise the drain would wait for the import.
-    const FileStore::FileLock lock = co_await store.LockFile(key);
-    SIVF_CO_RETURN_IF_ERROR(co_await store.RemoveFile(key));
-    co_return status;
-  }
+  SIVF_CO_RETURN_IF_ERROR(co_await RefusePartIfDraining(task, key));
   co_return response;
 }
 

@@ -12,6 +12,7 @@
 #include "metadata/change_history.h"
 #include "sivf/manifest.pb.h"
 #include "sivf/worker_peer.pb.h"
+#include "worker/files/part_file.h"
 #include "worker/index_range.h"
 #include "worker/live_segment.h"
 
@@ -28,11 +29,7 @@ struct RowChunk {
   IndexRange positions;          // Set if the request named lists.
 };
 
-struct TailRowView {
-  RowId id = 0;
-  std::span<const float> vector;
-  std::string_view attribute_record;
-};
+using TailRowView = PartRow;
 
 // Returns the most positions that one selection of `columns` may select.
 uint64_t GetMaxStratumCount(proto::RowSelection::Columns columns,

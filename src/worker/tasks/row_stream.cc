@@ -7,6 +7,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "attributes/schema.h"
+#include "metadata/import_parts.h"
 #include "routing/list_assignment.h"
 #include "worker/read/row_access.h"
 
@@ -19,6 +20,9 @@ constexpr size_t kMaxConcurrentReads = 64;
 
 // Bounds the rows that a stream buffers, in chunks of kMaxRowChunkBytes.
 constexpr uint64_t kMaxBufferedChunkCount = 16;
+
+// Stands for the positions of runs until their holder has counted them.
+constexpr uint64_t kMaxRunRowCount = uint64_t{1} << 40;
 
 // Bounds the attributes of a chunk, which are normally far below their limit.
 constexpr uint64_t kMaxChunkAttributeBytes = 4 * kMaxRowChunkBytes;
@@ -161,6 +165,16 @@ Task<absl::StatusOr<RowStream::Source>> RowStream::ResolveSource(
     resolved = co_await task_.RunInBackground(
         [&] { return MakeAssignedTailSource(tail_, assigned); });
     resolved.fingerprint = model_->GetFingerprint();
+  } else if (source.has_runs()) {
+    if (!model_) {
+      co_return absl::InvalidArgumentError(
+          "a source has runs, expected a task with a model");
+    }
+    resolved.positions = {0, kMaxRunRowCount};
+    resolved.holder_ids = {source.runs().node_id()};
+    resolved.fingerprint = model_->GetFingerprint();
+    *resolved.request.mutable_runs() = source.runs();
+    *resolved.request.mutable_lists() = source.lists();
   } else if (source.has_segment_id()) {
     SIVF_CO_ASSIGN_OR_RETURN(
         const proto::SegmentInfo* segment,
@@ -179,7 +193,7 @@ Task<absl::StatusOr<RowStream::Source>> RowStream::ResolveSource(
           range.row_begin(), range.row_end(), range.part().row_count()));
     }
     resolved.positions = {range.row_begin(), range.row_end()};
-    resolved.holder_ids = {range.part().node_id()};
+    resolved.holder_ids = GetPartHolders(range.part());
     *resolved.request.mutable_part() = range.part();
   }
   co_return resolved;
@@ -187,7 +201,7 @@ Task<absl::StatusOr<RowStream::Source>> RowStream::ResolveSource(
 
 Task<absl::Status> RowStream::AddLiveRowCount(Source& source,
                                               uint64_t& row_count) {
-  if (!source.request.has_segment_id()) {
+  if (!source.request.has_segment_id() && !source.request.has_runs()) {
     row_count += source.positions.GetSize();
     co_return absl::OkStatus();
   }
@@ -201,7 +215,7 @@ Task<absl::Status> RowStream::AddLiveRowCount(Source& source,
   if (source.request.has_lists()) {
     // Later reads address the positions, so that each has a bounded size.
     source.positions = chunk.positions;
-    source.request.clear_lists();
+    if (!source.request.has_runs()) source.request.clear_lists();
   }
   co_return absl::OkStatus();
 }

@@ -15,7 +15,7 @@
 namespace sivf {
 
 // Reads the live rows of a sequence of sources in order, in bounded memory,
-// whether they are in the tail or in local or remote segments or import parts.
+// whether they are in the tail or in local or remote segments, parts or runs.
 // Add the sources, choose what to read, then call ReadChunks until IsAtEnd. Use
 // it on the event loop.
 class RowStream {

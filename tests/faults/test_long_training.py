@@ -3,16 +3,16 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from faults.preload import preload_library
-from support.known_issues import HAS_TRIGGER, KnownIssueError, mark_known_issue
 
 SYNC_DELAY_S = 55
 IDS_PER_DELETE = 10_000
 DELETED_ID_LIMIT = 13_000_000
 
 
-# On a slow machine, the delayed syncs can end before the deletes.
-@mark_known_issue("A long training fails under many writes", is_strict=False)
+@pytest.mark.release_only
 def test_training_succeeds_during_many_deletes(start_cluster, tmp_path, monkeypatch):
     preload_library("hanging_sync", tmp_path, monkeypatch)
     monkeypatch.setenv("SIVF_HANGING_SYNC_DIRECTORY", str(tmp_path))
@@ -32,16 +32,12 @@ def test_training_succeeds_during_many_deletes(start_cluster, tmp_path, monkeypa
     def delete_rows(first_id: int) -> None:
         collection.post("delete", ids=list(range(first_id, first_id + IDS_PER_DELETE)))
 
-    if HAS_TRIGGER:
-        time.sleep(1)
-        with ThreadPoolExecutor(4) as executor:
-            list(executor.map(delete_rows, range(IDS_PER_DELETE, DELETED_ID_LIMIT, IDS_PER_DELETE)))
-    else:
-        time.sleep(30)
+    time.sleep(1)
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(delete_rows, range(IDS_PER_DELETE, DELETED_ID_LIMIT, IDS_PER_DELETE)))
     time.sleep(13)
     for path in flag_paths:
         path.unlink()
 
     job = collection.client.wait_for_job(job_id)
-    if job["state"] != "succeeded":
-        raise KnownIssueError(f"the training failed: {job['error']}")
+    assert job["state"] == "succeeded", job
