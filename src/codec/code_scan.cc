@@ -29,6 +29,8 @@ constexpr size_t kMinimaBlockCount = 8;
 constexpr size_t kFirstLocalCount = 24;
 constexpr size_t kFirstFineCount = 14;
 constexpr size_t kRoundGrowth = 4;
+// A bound rises by this times what its fine list's score exceeds the cutoff.
+constexpr float kCutoffSlope = 8;
 constexpr size_t kMaxRank = size_t{1} << 32;
 
 template <typename Vector>
@@ -80,6 +82,20 @@ SIVF_INLINE uint32_t GetLaneMask(const uint64_t* row_mask, size_t position,
   const uint64_t high = row_mask[(position + size - 1) / kBitCount]
                         << 1 << (kBitCount - 1 - shift);
   return (low | high) & ((uint32_t{1} << size) - 1);
+}
+
+// Returns the score of the cutoff for the fine lists of `list`. Under kCosine,
+// the cutoff is a multiple of the distance from a centroid of length 1, while
+// the centers are shorter.
+float ComputeCutoffScore(double cutoff, const ScoreScale& scale,
+                         const LocalList& list) {
+  constexpr double kTypicalMultiple = 1.25;
+
+  if (scale.slope == 0) return kInfinity;
+  const double gap = 1 - list.center_length;
+  return static_cast<float>(
+      (cutoff * list.center_length + kTypicalMultiple * gap * gap / 2) /
+      scale.slope);
 }
 
 SIVF_INLINE Float32x16 ComputeRoots(Float32x16 scores) {
@@ -149,6 +165,7 @@ void CodeScan::Start(const PreparedQuery& query, const ScanMargins& margins,
     level->block_count = 0;
     level->scanned_count = 0;
   }
+  fine_cutoffs_.clear();
   refined_count_ = 0;
   ScoreCenters();
 }
@@ -361,7 +378,10 @@ bool CodeScan::ExpandLocalLists(float limit, size_t max_count) {
         sections_[list_index].fine_codes + list->first_fine_list * word_count;
     ReserveElements(fine_.blocks,
                     fine_.block_count + list->fine_count / kBlockCodeCount);
+    const float cutoff =
+        ComputeCutoffScore(margins_.cutoff, query_->score_scale_, *list);
     for (uint32_t i = 0; i < list->fine_count; i += kBlockCodeCount) {
+      fine_cutoffs_.push_back(cutoff);
       const auto size =
           std::min<uint32_t>(kBlockCodeCount, list->fine_count - i);
       fine_.blocks[fine_.block_count++] = {
@@ -416,7 +436,12 @@ void CodeScan::ScanFineBlocks() {
           const Float32x16 bound =
               score + UnpackTerms(extents) -
               UnpackLengths(extents) * margin * distance -
-              kReachSlope * SelectMaxima(reaches - score, Float32x16{});
+              kReachSlope * SelectMaxima(reaches - score, Float32x16{}) +
+              kCutoffSlope *
+                  SelectMaxima(
+                      score - SelectMaxima(reaches, BroadcastFloat(
+                                                        fine_cutoffs_[index])),
+                      Float32x16{});
           GetLanes(scores + index * kBlockCodeCount) = score;
           GetLanes(bounds + index * kBlockCodeCount) =
               MaskBounds(bound, block.parent_bound, block.lane_mask);

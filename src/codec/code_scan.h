@@ -147,6 +147,7 @@ class CodeScan {
   AlignedVector<float> local_bounds_;
   Level fine_;
   AlignedVector<float> fine_scores_;
+  std::vector<float> fine_cutoffs_;  // By block.
   Level rows_;
   AlignedVector<int16_t> row_sums_;  // Of the table entries, halved.
   AlignedVector<float> row_minima_;  // Of the last scan, per lane of 8 blocks.

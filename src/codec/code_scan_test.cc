@@ -231,6 +231,20 @@ TEST_F(BoundTest, FallsBelowEveryDistanceAsTheMarginsWiden) {
   }
 }
 
+TEST_F(BoundTest, CutoffPrunesFarListsButHidesNoRow) {
+  const auto uncut = CollectBounds(query_, index_.lists, 10, kInfinity);
+  const auto cut =
+      CollectBounds(query_, index_.lists, 10, kInfinity, {.cutoff = 20});
+  ASSERT_EQ(cut.size(), uncut.size());
+  size_t raised_count = 0;
+  for (const auto [position, bound] : cut) {
+    ASSERT_GE(bound, uncut.at(position));
+    raised_count += bound > uncut.at(position) ? 1 : 0;
+  }
+  EXPECT_GT(raised_count, cut.size() / 2);
+  EXPECT_LT(raised_count, cut.size());
+}
+
 TEST_F(BoundTest, WidensGraduallyWhileNoRowIsLive) {
   index_.scan.Start(query_, {}, /*k=*/10, index_.lists);
   for (int batch = 0; batch < 2; ++batch) {

@@ -41,6 +41,7 @@ struct LocalList {
   float bias = 0;
   float radius = 0;
   float reach = 0;
+  float center_length = 1;  // Of the center as a vector, under kCosine.
   float row_width = 0;
   uint32_t first_row = 0;
   uint32_t first_fine_list = 0;

@@ -149,7 +149,11 @@ class LocalEncoder {
   void EncodeLocalList(std::span<const RowIndexes> fine_lists,
                        LocalList& local) {
     const size_t size = points_.codec.GetPaddedDimension();
-    local.center = RoundCenter(ComputeCenter(), output_.center);
+    const std::vector<float> mean = ComputeCenter();
+    local.center = RoundCenter(mean, output_.center);
+    if (parts_.space.GetMetric() == Metric::kCosine) {
+      local.center_length = parts_.space.ComputeVectorLength(mean.data());
+    }
     SubtractCenter(DecodeCenter(output_.center, size, local.center));
     const ListBound bound = ComputeLocalBound(shapes_, MeasureSpread());
     local.bias = RoundTermDown(bound.bias);

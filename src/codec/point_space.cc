@@ -101,6 +101,16 @@ float PointSpace::MapRow(std::span<const float> row, float* point) const {
   return kUnboundedBonus;
 }
 
+double PointSpace::ComputeVectorLength(const float* point) const {
+  double sum = 0;
+  for (size_t i = 0; i < GetDimension(); ++i) {
+    const double component =
+        parameters_.origin[i] + point[i] * parameters_.unit;
+    sum += component * component;
+  }
+  return std::sqrt(sum);
+}
+
 ScoreScale PointSpace::MapQuery(std::span<const float> query,
                                 float* point) const {
   const double squared_unit = parameters_.unit * parameters_.unit;

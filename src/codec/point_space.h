@@ -59,6 +59,9 @@ class PointSpace {
   // zeros and returns a scale that maps every score to minus infinity.
   ScoreScale MapQuery(std::span<const float> query, float* point) const;
 
+  // Returns the length of the vector whose point is `point`.
+  double ComputeVectorLength(const float* point) const;
+
   Metric GetMetric() const { return metric_; }
   const Parameters& GetParameters() const { return parameters_; }
   size_t GetDimension() const { return parameters_.origin.size(); }

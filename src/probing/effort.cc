@@ -19,7 +19,7 @@ constexpr EffortLevel kMinToleranceLevel = 14;
 
 // The margins of the levels 0 and kAllListsLevel. They reach their defaults at
 // kMaxEstimatedLevel. See journal/scan-margins.md.
-constexpr ScanMargins kMinMargins = {1, 1, 1};
+constexpr ScanMargins kMinMargins = {1, 0.8, 0.6};
 constexpr ScanMargins kMaxMargins = {1.5, 1.5, 1.5};
 
 // Up to this size, the scan is a small part of a search's cost.

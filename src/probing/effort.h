@@ -45,7 +45,7 @@ struct Effort {
 
 Effort GetEffort(EffortLevel level);
 
-// Returns the greater of each pair of margins.
+// Returns the greater of each pair of margins, and no cutoff.
 ScanMargins SelectWiderMargins(const ScanMargins& left,
                                const ScanMargins& right);
 

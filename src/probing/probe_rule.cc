@@ -480,16 +480,58 @@ class ProbeRule {
 
 }  // namespace
 
-ScanMargins ProbeGoal::GetMargins(QueryType type) const {
-  const SearchClass search_class = GetClass(type);
-  const ScanMargins margins = GetEffort(levels.GetLevel(search_class)).margins;
-  const ScanMargins safe_margins = GetSafeMargins(type, calibrated_row_count);
+bool ProbeGoal::AllowsNarrowMargins(QueryType type) const {
   // Filters of one class differ too much for the mean of their audits. Under
   // kDot, a few long rows can be most hits, and a sample misses them.
-  const bool may_be_narrow =
-      safe_margins == ScanMargins{} && !has_filter && metric != Metric::kDot &&
-      (levels.trial_level.has_value() || levels.IsAudited(search_class));
-  return may_be_narrow ? margins : SelectWiderMargins(margins, safe_margins);
+  return GetSafeMargins(type, calibrated_row_count) == ScanMargins{} &&
+         !has_filter && metric != Metric::kDot &&
+         (levels.trial_level.has_value() || levels.IsAudited(GetClass(type)));
+}
+
+ScanMargins ProbeGoal::GetMargins(QueryType type) const {
+  const ScanMargins margins =
+      GetEffort(levels.GetLevel(GetClass(type))).margins;
+  return AllowsNarrowMargins(type)
+             ? margins
+             : SelectWiderMargins(margins,
+                                  GetSafeMargins(type, calibrated_row_count));
+}
+
+double ProbeGoal::ComputeCutoff(QueryType type,
+                                std::span<const ListRanking> rankings,
+                                size_t probe_count) const {
+  // This multiple of the distance at a tenth of the probed ranks loses this
+  // share of the hits, and each step more halves that; see journal/codec.md.
+  constexpr float kReferenceMultiple = 1.14F;
+  constexpr float kReferenceLoss = 0.02F;
+  constexpr float kMultiplePerHalving = 0.048F;
+  constexpr size_t kRankDivisor = 10;
+  constexpr size_t kMinRank = 2;
+  // The loss is this share of the accepted miss.
+  constexpr double kLossShare = 0.4;
+  constexpr double kMaxMissScale = 1.5;
+  constexpr float kMaxLoss = 0.04F;
+  constexpr double kNoCutoff = ScanMargins{}.cutoff;
+
+  const EffortLevel level = levels.GetLevel(GetClass(type));
+  if (type != QueryType::kOrdinary || level > kMaxEstimatedLevel ||
+      !AllowsNarrowMargins(type)) {
+    return kNoCutoff;
+  }
+  const size_t rank = std::max(kMinRank, probe_count / kRankDivisor);
+  double distance = 0;
+  for (const ListRanking& ranking : rankings) {
+    if (rank >= ranking.distances.size()) return kNoCutoff;
+    distance = std::max(distance, ranking.distances[rank]);
+  }
+  const auto loss =
+      static_cast<float>(kLossShare * permitted_miss *
+                         std::min(kMaxMissScale, GetEffort(level).miss_scale));
+  if (distance <= 0 || loss <= 0) return kNoCutoff;
+  return distance *
+         (kReferenceMultiple +
+          kMultiplePerHalving * ComputeBinaryLogarithm(
+                                    kReferenceLoss / std::min(loss, kMaxLoss)));
 }
 
 void ProbeProgress::MarkScanned(std::span<const uint32_t> ranks) {

@@ -36,6 +36,13 @@ struct ProbeGoal {
   // defaults only in a trial, or once audits of the class have confirmed them.
   ScanMargins GetMargins(QueryType type) const;
 
+  // Returns ScanMargins::cutoff for a first round of `probe_count` lists. It is
+  // infinite unless the margins may be narrow.
+  double ComputeCutoff(QueryType type, std::span<const ListRanking> rankings,
+                       size_t probe_count) const;
+
+  bool AllowsNarrowMargins(QueryType type) const;
+
   uint32_t k = 1;
   bool has_filter = false;
   // Whether enough rows to empty a list may have been removed.

@@ -353,5 +353,30 @@ INSTANTIATE_TEST_SUITE_P(AllMetrics, ProbeRuleMetricTest,
                          testing::Values(Metric::kL2, Metric::kCosine,
                                          Metric::kDot));
 
+TEST(ProbeGoalTest, CutoffWidensWithTheLevelAndEndsWhereMarginsMustBeSafe) {
+  const ListRanking ranking = TestLists().Rank(kListCount);
+  const auto compute_cutoff = [&](ProbeGoal goal,
+                                  QueryType type = QueryType::kOrdinary,
+                                  uint64_t row_count = 1'000'000) {
+    goal.calibrated_row_count = row_count;
+    return goal.ComputeCutoff(type, {&ranking, 1}, /*probe_count=*/100);
+  };
+  const double cutoff = compute_cutoff(MakeGoal(50, kNeutralLevel));
+  EXPECT_NEAR(cutoff / ranking.distances[10], 1.14, 0.01);
+  EXPECT_GT(compute_cutoff(MakeGoal(50, kNeutralLevel + 1)), cutoff);
+  EXPECT_GT(compute_cutoff(MakeGoal(50, kNeutralLevel, 0.01)), cutoff);
+
+  constexpr double kNoCutoff = ScanMargins{}.cutoff;
+  EXPECT_EQ(compute_cutoff(MakeGoal(50, kMaxEstimatedLevel + 1)), kNoCutoff);
+  EXPECT_EQ(compute_cutoff(kGoal, QueryType::kUnusual), kNoCutoff);
+  EXPECT_EQ(compute_cutoff(kGoal, QueryType::kOrdinary, 1000), kNoCutoff);
+  ProbeGoal filtered = kGoal;
+  filtered.has_filter = true;
+  EXPECT_EQ(compute_cutoff(filtered), kNoCutoff);
+  ProbeGoal dot = kGoal;
+  dot.metric = Metric::kDot;
+  EXPECT_EQ(compute_cutoff(dot), kNoCutoff);
+}
+
 }  // namespace
 }  // namespace sivf

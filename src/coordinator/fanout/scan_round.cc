@@ -265,6 +265,7 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
     scan.add_list_margins(margins.list);
     scan.add_row_margins(margins.row);
     scan.add_refinement_margins(margins.refinement);
+    scan.add_cutoffs(margins.cutoff);
     indexes.push_back(index);
   }
   list_ids.resize(list_count);

@@ -52,7 +52,7 @@ void QueryPlan::ApplyRule() {
       step_ = SearchStep::kMergeTail;
       return;
     case ProbeDecision::Action::kScan:
-      return BeginRound(ProbeRange::FromRanks(decision.ranks));
+      return BeginRuleRound(decision.ranks);
     case ProbeDecision::Action::kScanAllExactly:
       is_exact_ = true;
       return BeginUnrankedRound();
@@ -81,6 +81,30 @@ void QueryPlan::BeginRound(ProbeRange range) {
   step_ = is_routed_ ? SearchStep::kRoute : SearchStep::kScanUnrouted;
 }
 
+void QueryPlan::BeginRuleRound(std::vector<uint32_t> ranks) {
+  // A further round shows that the hits lie farther than the cutoff assumed, as
+  // after deletes, so it also repeats the first round without one.
+  if (margins_.cutoff != ScanMargins{}.cutoff && !is_first_round_) {
+    for (uint32_t rank = range_.begin; rank < range_.end; ++rank) {
+      if (!range_.IsSkipped(rank)) ranks.push_back(rank);
+    }
+    std::ranges::sort(ranks);
+    DiscardRounds();
+  }
+  BeginRound(ProbeRange::FromRanks(ranks));
+  if (is_first_round_ && class_.has_value()) {
+    margins_.cutoff = setup_->goal->ComputeCutoff(
+        class_->type, input_->rankings.rankings, probe_count_);
+  }
+}
+
+void QueryPlan::DiscardRounds() {
+  // The k-th key cannot grow, unless the next round misses a segment.
+  matches_.DiscardRows(setup_->options.allow_partial ? kNoMaxKey
+                                                     : ComputeMaxKey());
+  probe_count_ = 0;
+}
+
 void QueryPlan::WidenTo(uint32_t probe_count) {
   if ((!setup_->options.compiled_filter.empty() ||
        setup_->options.is_reference) &&
@@ -93,11 +117,8 @@ void QueryPlan::WidenTo(uint32_t probe_count) {
 // A narrow filter leaves so few rows that ranking all lists would take longer
 // than scanning them, and the workers share the reads of such queries.
 void QueryPlan::BeginUnrankedRound() {
-  // The k-th key cannot grow, unless the round misses a segment.
-  matches_.DiscardRows(setup_->options.allow_partial ? kNoMaxKey
-                                                     : ComputeMaxKey());
+  DiscardRounds();
   is_ranked_ = false;
-  probe_count_ = 0;
   BeginRound({0, setup_->layout.GetMaxListCount()});
 }
 

@@ -123,6 +123,9 @@ class QueryPlan {
   };
 
   ScanMargins ChooseMargins() const;
+  void BeginRuleRound(std::vector<uint32_t> ranks);
+  // Prepares for a round that scans the earlier rounds' lists again.
+  void DiscardRounds();
   void BeginRound(ProbeRange range);
   // Starts a round after which the first `probe_count` lists are scanned.
   void WidenTo(uint32_t probe_count);
