@@ -23,12 +23,15 @@ constexpr size_t kSpareCount = 64;
 constexpr size_t kPrefetchLineCount = 80;
 constexpr size_t kPrefetchRecordCount = 32;
 constexpr size_t kPrefetchCenterCount = 4;
-constexpr size_t kMinimaBlockCount = 8;
+
 // The first round of Advance expands this many local lists, and this many fine
 // lists more than its rank. Each further round expands 4 times as many.
 constexpr size_t kFirstLocalCount = 24;
 constexpr size_t kFirstFineCount = 14;
 constexpr size_t kRoundGrowth = 4;
+// A round first refines the lowest rows of this many blocks per rank.
+constexpr float kLowestBlockFactor = 1.25F;
+
 // A bound rises by this times what its fine list's score exceeds the cutoff.
 constexpr float kCutoffSlope = 8;
 constexpr size_t kMaxRank = size_t{1} << 32;
@@ -96,6 +99,21 @@ float ComputeCutoffScore(double cutoff, const ScoreScale& scale,
   return static_cast<float>(
       (cutoff * list.center_length + kTypicalMultiple * gap * gap / 2) /
       scale.slope);
+}
+
+// Requires that no lane is NaN.
+SIVF_INLINE float FindMinimum(Float32x16 lanes) {
+  const auto select = [](auto left, auto right) SIVF_INLINE_LAMBDA {
+    return left < right ? left : right;
+  };
+  const auto eight = select(
+      __builtin_shufflevector(lanes, lanes, 0, 1, 2, 3, 4, 5, 6, 7),
+      __builtin_shufflevector(lanes, lanes, 8, 9, 10, 11, 12, 13, 14, 15));
+  const auto four = select(__builtin_shufflevector(eight, eight, 0, 1, 2, 3),
+                           __builtin_shufflevector(eight, eight, 4, 5, 6, 7));
+  const auto two =
+      select(four, __builtin_shufflevector(four, four, 2, 3, 2, 3));
+  return select(two[0], two[1]);
 }
 
 SIVF_INLINE Float32x16 ComputeRoots(Float32x16 scores) {
@@ -328,11 +346,10 @@ float CodeScan::Advance(float limit) {
     const size_t new_count = rows_.block_count - first_block;
     if (new_count == 0 || (is_complete && new_count < first_block)) continue;
     // The best of the new rows lower the limit for all others.
-    const size_t minima_count =
-        (new_count + kMinimaBlockCount - 1) / kMinimaBlockCount;
-    RefineRows(first_block, FindLimitAtRank({row_minima_.data(),
-                                             minima_count * kBlockCodeCount},
-                                            2 * rank_ + rank_ / 2, limit));
+    RefineRows(first_block,
+               FindLimitAtRank({&row_minima_[first_block],
+                                RoundUpToMultiple(new_count, kFloatLaneCount)},
+                               kLowestBlockFactor * rank_, limit));
     limit = EstimateLimit(limit);
   }
   RefineRows(0, limit);
@@ -471,18 +488,17 @@ void CodeScan::ScanRowBlocks() {
   const size_t end = rows_.block_count;
   ReserveElements(rows_.bounds, rows_.GetSlotCount());
   ReserveElements(row_sums_, rows_.GetSlotCount());
-  ReserveElements(row_minima_,
-                  (end - begin) * kBlockCodeCount / kMinimaBlockCount);
+  ReserveElements(row_minima_, end);
   RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
     const CodeTable& table = query_->row_table_;
     const Block* const blocks = rows_.blocks.data();
     float* const bounds = rows_.bounds.data();
-    float* const all_minima = row_minima_.data();
+    float* const minima = row_minima_.data();
     int16_t* const halved_sums = row_sums_.data();
     const float step = 2 * table.step;
     const float error = 2 * table.error;
     const float margin = margins_.row;
-    Float32x16 minima = {};
+
     const auto scan_blocks = [&](auto word_count) SIVF_INLINE_LAMBDA {
       VisitBlocks(
           blocks, begin, end, word_count, [&](size_t index) SIVF_INLINE_LAMBDA {
@@ -500,12 +516,8 @@ void CodeScan::ScanRowBlocks() {
                 MaskBounds((UnpackTerms(factors) + block.parent_score) -
                                UnpackLengths(factors) * products,
                            block.parent_bound, block.lane_mask);
-            minima = (index - begin) % kMinimaBlockCount == 0
-                         ? bound
-                         : SelectMinima(bound, minima);
             GetLanes(bounds + index * kBlockCodeCount) = bound;
-            GetLanes(all_minima + (index - begin) / kMinimaBlockCount *
-                                      kBlockCodeCount) = minima;
+            minima[index] = FindMinimum(bound);
             StoreLanes(halved_sums + index * kBlockCodeCount,
                        __builtin_convertvector(sums >> 1, Lanes<int16_t>));
           });
@@ -513,13 +525,30 @@ void CodeScan::ScanRowBlocks() {
     SpecializeWordCount<6, 8>(query_->codec_->GetSizes().row_word_count,
                               scan_blocks);
   });
+  std::fill_n(&row_minima_[end], kFloatLaneCount, kInfinity);
   rows_.scanned_count = end;
 }
 
+size_t CodeScan::SelectRowSlots(size_t first_block, float limit) {
+  const size_t block_count = SelectSlots(
+      row_minima_.data() + first_block, rows_.block_count - first_block, limit);
+  ReserveElements(row_slots_, block_count * kBlockCodeCount);
+  return RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
+    const float* const bounds = rows_.bounds.data();
+    uint32_t* const slots = row_slots_.data();
+    size_t count = 0;
+    for (const uint32_t block : std::span(slots_).first(block_count)) {
+      const uint32_t first = (first_block + block) * kBlockCodeCount;
+      const uint32_t mask = Kernels::CompareValues(bounds + first, limit);
+      Kernels::StoreIndexes(mask, first, slots + count);
+      count += std::popcount(mask);
+    }
+    return count;
+  });
+}
+
 void CodeScan::RefineRows(size_t first_block, float limit) {
-  const size_t first_slot = first_block * kBlockCodeCount;
-  const size_t count = SelectSlots(rows_.bounds.data() + first_slot,
-                                   rows_.GetSlotCount() - first_slot, limit);
+  const size_t count = SelectRowSlots(first_block, limit);
   if (count == 0) return;
   const size_t first = refined_count_;
   refined_count_ += count;
@@ -531,7 +560,7 @@ void CodeScan::RefineRows(size_t first_block, float limit) {
   }
   const size_t word_count = query_->codec_->GetSizes().refinement_word_count;
   for (size_t i = 0; i < count; ++i) {
-    const uint32_t slot = first_slot + slots_[i];
+    const uint32_t slot = row_slots_[i];
     const Block& block = rows_.blocks[slot / kBlockCodeCount];
     const uint32_t* const record =
         sections_[block.list_index].refinements +

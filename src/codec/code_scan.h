@@ -124,6 +124,8 @@ class CodeScan {
   void ScanRowBlocks();
   // Refines the rows from `first_block` on whose bound is at most `limit`.
   void RefineRows(size_t first_block, float limit);
+  // Writes those rows to `row_slots_`, and returns their count.
+  size_t SelectRowSlots(size_t first_block, float limit);
   void ApplyRefinements(size_t first);
 
   // Writes to `slots_` the indexes of the `bounds` up to `limit`, and returns
@@ -150,7 +152,8 @@ class CodeScan {
   std::vector<float> fine_cutoffs_;  // By block.
   Level rows_;
   AlignedVector<int16_t> row_sums_;  // Of the table entries, halved.
-  AlignedVector<float> row_minima_;  // Of the last scan, per lane of 8 blocks.
+  AlignedVector<float> row_minima_;  // By block: at most its lowest bound.
+  std::vector<uint32_t> row_slots_;
 
   // By refined row.
   size_t refined_count_ = 0;

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <utility>
 
+#include "codec/code_table.h"
 #include "codec/vector_math.h"
 #include "kernels/instruction_set.h"
 #include "kernels/projection.h"
@@ -20,6 +21,8 @@ constexpr size_t kFineRowCount = 32;
 constexpr size_t kMaxFineRowCount = 96;
 constexpr int kIterationCount = 10;
 constexpr size_t kTileRowCount = 64;
+// To fill a block, a row moves only if its cost grows by less than this factor.
+constexpr float kMaxMoveCostRatio = 1.2F;
 
 // Lloyd's iterations with Hartigan's factors, which account for the attraction
 // of a small cluster's centroid by its own rows.
@@ -45,7 +48,7 @@ class KMeans {
     UpdateCentroids();
     const size_t axis_count = points_.axis_count;
     std::vector<float> tile(kTileRowCount * axis_count);
-    std::vector<float> products(kTileRowCount * column_count_);
+    costs_.resize(rows_.size() * column_count_);
     bool has_moved = false;
     for (size_t first = 0; first < rows_.size(); first += kTileRowCount) {
       const size_t count = std::min(kTileRowCount, rows_.size() - first);
@@ -53,11 +56,11 @@ class KMeans {
         std::copy_n(GetPoint(first + i), axis_count, &tile[i * axis_count]);
       }
       MultiplyMatrices({{tile.data(), count * axis_count}, axis_count},
-                       {centroids_, column_count_}, products.data());
+                       {centroids_, column_count_},
+                       &costs_[first * column_count_]);
       RunVectorized([&] {
         for (size_t i = 0; i < count; ++i) {
-          const int32_t label =
-              ChooseCluster(first + i, &products[i * column_count_]);
+          const int32_t label = ChooseCluster(first + i);
           if (label == labels_[first + i]) continue;
           MoveRow(first + i, label);
           has_moved = true;
@@ -65,6 +68,30 @@ class KMeans {
       });
     }
     return has_moved;
+  }
+
+  // Moves rows so that most clusters fill whole blocks. It takes the clusters
+  // with the emptiest last block first, and skips one whose rows would cost too
+  // much elsewhere. Requires ReassignRows.
+  void FillBlocks() {
+    const auto get_remainder = [&](size_t cluster) {
+      return sizes_[cluster] % kBlockCodeCount;
+    };
+    std::vector<size_t> open_clusters(cluster_count_);
+    std::iota(open_clusters.begin(), open_clusters.end(), 0);
+    while (true) {
+      std::erase_if(open_clusters, [&](size_t cluster) {
+        return get_remainder(cluster) == 0;
+      });
+      if (open_clusters.size() < 2) return;
+      const auto emptiest =
+          std::ranges::min_element(open_clusters, {}, get_remainder);
+      const size_t source = *emptiest;
+      open_clusters.erase(emptiest);
+      const auto moves = PlanMoves(source, open_clusters);
+      if (moves.size() < get_remainder(source)) continue;
+      for (const Move& move : moves) MoveRow(move.index, move.target);
+    }
   }
 
   std::vector<RowIndexes> GetClusters() const {
@@ -77,6 +104,42 @@ class KMeans {
   }
 
  private:
+  struct Move {
+    auto operator<=>(const Move&) const = default;
+
+    float cost_ratio;
+    size_t index;
+    size_t target;
+  };
+
+  // Returns the cheapest moves, up to those that empty the last block of
+  // `source`, into the free lanes of `targets`.
+  std::vector<Move> PlanMoves(size_t source,
+                              std::span<const size_t> targets) const {
+    std::vector<Move> moves;
+    for (size_t i = 0; i < rows_.size(); ++i) {
+      if (std::cmp_not_equal(labels_[i], source)) continue;
+      const float* const costs = &costs_[i * column_count_];
+      for (const size_t target : targets) {
+        if (costs[target] < kMaxMoveCostRatio * costs[source]) {
+          moves.push_back({costs[target] / costs[source], i, target});
+        }
+      }
+    }
+    std::ranges::sort(moves, std::less());
+    std::vector<Move> chosen;
+    for (const Move& move : moves) {
+      if (chosen.size() == sizes_[source] % kBlockCodeCount) break;
+      const size_t added_count =
+          std::ranges::count(chosen, move.target, &Move::target);
+      if ((sizes_[move.target] + added_count) % kBlockCodeCount != 0 &&
+          std::ranges::count(chosen, move.index, &Move::index) == 0) {
+        chosen.push_back(move);
+      }
+    }
+    return chosen;
+  }
+
   const float* GetPoint(size_t index) const {
     return points_.coordinates.GetRow(rows_[index]).data();
   }
@@ -115,8 +178,9 @@ class KMeans {
     }
   }
 
-  [[gnu::always_inline]] int32_t ChooseCluster(size_t index,
-                                               const float* products) const {
+  // Replaces the row's products with the centroids in `costs_` by its costs.
+  [[gnu::always_inline]] int32_t ChooseCluster(size_t index) {
+    float* const products = &costs_[index * column_count_];
     const float* const point = GetPoint(index);
     const float squared_norm = ComputeDot(point, point, points_.axis_count);
     // The low bits of a cost hold its cluster.
@@ -130,6 +194,7 @@ class KMeans {
       const Float32x16 factors = labels == labels_[index]
                                      ? GetLanes(&staying_factors_[first])
                                      : GetLanes(&joining_factors_[first]);
+      GetLanes(products + first) = distances * factors;
       minima = __builtin_elementwise_min(
           minima,
           (ReinterpretAsIntegers(distances * factors) & ~kLabelMask) | labels);
@@ -144,6 +209,7 @@ class KMeans {
   std::vector<int32_t> labels_;  // -1 before the first assignment.
   std::vector<uint32_t> sizes_;
   std::vector<float> sums_;
+  std::vector<float> costs_;      // [row][cluster]
   std::vector<float> centroids_;  // [axis][cluster]
   std::vector<float> squared_norms_;
   std::vector<float> joining_factors_;
@@ -170,7 +236,8 @@ void AppendClusters(const ClusteredPoints& points, const RowIndexes& rows,
                     std::vector<RowIndexes>& lists) {
   const size_t count =
       std::min((rows.size() - 1) / mean_size + 1, kMaxChildCount);
-  for (RowIndexes& cluster : ClusterRows(points, rows, count)) {
+  for (RowIndexes& cluster : ClusterRows(
+           points, rows, count, /*fills_blocks=*/mean_size == kFineRowCount)) {
     if (cluster.size() <= max_size) {
       lists.push_back(std::move(cluster));
     } else if (8 * cluster.size() > 7 * rows.size()) {
@@ -202,10 +269,11 @@ void ComputeMean(MatrixView points, std::span<const uint32_t> rows,
 
 std::vector<RowIndexes> ClusterRows(const ClusteredPoints& points,
                                     std::span<const uint32_t> rows,
-                                    size_t cluster_count) {
+                                    size_t cluster_count, bool fills_blocks) {
   KMeans kmeans(points, rows, std::min(cluster_count, kMaxChildCount));
   for (int i = 0; i < kIterationCount && kmeans.ReassignRows(); ++i) {
   }
+  if (fills_blocks) kmeans.FillBlocks();
   return kmeans.GetClusters();
 }
 

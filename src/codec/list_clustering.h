@@ -30,10 +30,12 @@ void ComputeMean(MatrixView points, std::span<const uint32_t> rows,
                  float* mean);
 
 // Divides `rows` into at most min(`cluster_count`, 64) clusters, none empty.
-// Requires 1 to rows.size() clusters.
+// Requires 1 to rows.size() clusters. With `fills_blocks`, most sizes are
+// multiples of kBlockCodeCount.
 std::vector<RowIndexes> ClusterRows(const ClusteredPoints& points,
                                     std::span<const uint32_t> rows,
-                                    size_t cluster_count);
+                                    size_t cluster_count,
+                                    bool fills_blocks = false);
 
 // Divides all points into local lists of about 1,000 rows.
 std::vector<RowIndexes> DivideIntoLocalLists(const ClusteredPoints& points);

@@ -79,6 +79,9 @@ struct ListLayout {
     fine_codes = centers + header.local_count * codec.GetPaddedDimension();
     row_codes =
         fine_codes + header.fine_count * sizes.fine_word_count * kWordSize;
+    if (header.local_count > 0) {
+      row_codes = RoundUpToMultiple(row_codes, kListCodesAlignment);
+    }
     refinements = RoundUpToMultiple(
         row_codes + header.row_count * sizes.row_word_count * kWordSize,
         kListCodesAlignment);
