@@ -5,7 +5,7 @@ import subprocess
 import tempfile
 
 import numpy as np
-from tuning import Index, Mode, Setting
+from tuning import Choices, Index, Mode, Setting
 from workload import RESULT_COUNT, RowIds, Workload
 
 
@@ -43,10 +43,18 @@ class SivfIndex(Index):
     def get_effort_range(self, recall: float) -> range:
         return self._workload.get_probe_range(self._partition, recall)
 
+    def get_option_choices(self) -> Choices:
+        return {
+            "cutoff": [1.2, 1.05, 1.1, 1.15, 1.3, 1.5, 100],
+            "row_margin": [0.8, 0.6, 1.0],
+            "refinement_margin": [0.6, 0.4, 1.0],
+        }
+
     def run_search(self, setting: Setting, mode: Mode, queries: slice) -> tuple[float, RowIds]:
         os.sched_setaffinity(self._process.pid, os.sched_getaffinity(0))
         query_range = (queries.start, queries.stop - queries.start)
-        search = (mode.batch_size, setting.effort, RESULT_COUNT)
+        margins = (setting.options[name] for name in self.get_option_choices())
+        search = (mode.batch_size, setting.effort, RESULT_COUNT, *margins)
         print(mode.instruction_set, *query_range, *search, file=self._process.stdin, flush=True)
         seconds, *ids = self._read_fields()
         return float(seconds), np.array(ids, np.int64).reshape(-1, RESULT_COUNT)

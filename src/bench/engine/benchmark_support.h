@@ -88,10 +88,12 @@ struct RowCounts {
 };
 
 // Scans an equal share of `list_ids` for each query, with all rows live.
+// `margins` are per query, or empty for the defaults.
 inline RowCounts ScanAllRows(std::span<const Segment* const> segments,
                              MatrixView vectors,
                              std::span<const ListId> list_ids,
-                             Precision precision, std::span<TopK> results) {
+                             Precision precision, std::span<TopK> results,
+                             std::span<const ScanMargins> margins = {}) {
   class AllRowsFilter final : public RowFilter {
     bool IsLive(size_t, RowPosition, RowId) const override { return true; }
   };
@@ -102,6 +104,7 @@ inline RowCounts ScanAllRows(std::span<const Segment* const> segments,
     queries.push_back({vectors.GetRow(i),
                        list_ids.subspan(i * probe_count, probe_count),
                        &results[i]});
+    if (!margins.empty()) queries.back().margins = margins[i];
   }
   size_t corrupt_segment_index = 0;
   SIVF_CHECK(ScanSegments(segments, AllRowsFilter(), {precision}, queries,

@@ -12,6 +12,7 @@
 // if that is empty, prints their resident bytes and the CPU seconds, and then
 // answers each line of
 //   INSTRUCTION_SET FIRST_QUERY QUERY_COUNT BATCH_SIZE PROBE_COUNT K
+//   CUTOFF_MULTIPLE ROW_MARGIN REFINEMENT_MARGIN
 // with a line of the CPU seconds and the K row IDs of each query.
 
 #include <algorithm>
@@ -25,6 +26,7 @@
 #include "base/bytes.h"
 #include "base/thread_pool.h"
 #include "bench/engine/benchmark_support.h"
+#include "codec/codec.h"
 #include "datasets/synthetic_dataset.h"
 #include "kernels/instruction_set.h"
 #include "routing/kmeans.h"
@@ -35,6 +37,7 @@ namespace {
 constexpr size_t kThreadCount = 8;
 constexpr size_t kRowsPerTask = 4096;
 constexpr size_t kTrainingRowsPerList = 64;
+constexpr size_t kCutoffRankDivisor = 10;
 constexpr size_t kRowsPerSegment = 500'000;
 
 using Arguments = std::span<const std::string>;
@@ -127,6 +130,9 @@ struct Search {
   size_t batch_size = 0;
   size_t probe_count = 0;
   size_t k = 0;
+  // Of the distance from the centroid at a tenth of the probed ranks.
+  double cutoff_multiple = 0;
+  ScanMargins margins;
 };
 
 // Returns `k` row IDs per query; -1 for a missing row.
@@ -138,10 +144,19 @@ std::vector<int64_t> RunSearch(std::span<const Segment* const> segments,
     const MatrixView batch = queries.GetRows(
         first, std::min(search.batch_size, queries.GetRowCount() - first));
     std::vector<TopK> results(batch.GetRowCount(), TopK(search.k));
-    ScanAllRows(
-        segments, batch,
-        segments.front()->GetModel().SelectLists(batch, search.probe_count),
-        Precision::kQuantized, results);
+    const RoutingModel& model = segments.front()->GetModel();
+    const std::vector<ListId> list_ids =
+        model.SelectLists(batch, search.probe_count);
+    std::vector<ScanMargins> margins(results.size(), search.margins);
+    for (size_t i = 0; i < margins.size(); ++i) {
+      const ListId list_id = list_ids[i * search.probe_count +
+                                      search.probe_count / kCutoffRankDivisor];
+      margins[i].cutoff = search.cutoff_multiple *
+                          ComputeDistance(model.GetMetric(), batch.GetRow(i),
+                                          model.GetCentroids().GetRow(list_id));
+    }
+    ScanAllRows(segments, batch, list_ids, Precision::kQuantized, results,
+                margins);
     for (size_t i = 0; i < results.size(); ++i) {
       std::ranges::transform(std::move(results[i]).TakeSorted(),
                              &ids[(first + i) * search.k], &Candidate::id);
@@ -150,16 +165,32 @@ std::vector<int64_t> RunSearch(std::span<const Segment* const> segments,
   return ids;
 }
 
+std::shared_ptr<const RoutingModel> AddTrainedCodec(const RoutingModel& model,
+                                                    MatrixView rows,
+                                                    Executor& executor) {
+  const size_t count = std::min(rows.GetRowCount(), Codec::kMaxSampleRowCount);
+  RowBatch sample{.dimension = rows.dimension};
+  for (size_t i = 0; i < count; ++i) {
+    sample.AppendRow(i, rows.GetRow(i * rows.GetRowCount() / count));
+  }
+  return RoutingModel::Parse(
+             model.SerializeWithTrainedCodec(sample.GetVectors(), executor),
+             model.GetFingerprint())
+      .value();
+}
+
 void AnswerSearches(Arguments arguments) {
   const size_t dimension = std::stoul(arguments[1]);
   const MappedArray<float> rows(arguments[2]);
   const MappedArray<float> centroids(arguments[3]);
   const MappedArray<ListId> list_ids(arguments[4]);
   const MappedArray<float> queries(arguments[5]);
-  const auto model = RoutingModel::Create(ParseMetric(arguments[0]).value(),
-                                          {centroids.GetValues(), dimension})
-                         .value();
   ThreadPool pool("build", kThreadCount);
+  const auto model =
+      AddTrainedCodec(*RoutingModel::Create(ParseMetric(arguments[0]).value(),
+                                            {centroids.GetValues(), dimension})
+                           .value(),
+                      {rows.GetValues(), dimension}, pool);
   const size_t segment_count =
       (list_ids.GetValues().size() + kRowsPerSegment - 1) / kRowsPerSegment;
   if (std::filesystem::is_empty(arguments[6])) {
@@ -175,7 +206,8 @@ void AnswerSearches(Arguments arguments) {
   size_t count = 0;
   Search search;
   while (std::cin >> instruction_set >> first >> count >> search.batch_size >>
-         search.probe_count >> search.k) {
+         search.probe_count >> search.k >> search.cutoff_multiple >>
+         search.margins.row >> search.margins.refinement) {
     SelectInstructionSet(instruction_set);
     const double start = GetCpuSeconds();
     const std::vector<int64_t> ids = RunSearch(
