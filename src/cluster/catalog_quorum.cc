@@ -18,6 +18,16 @@ namespace {
 // they suffice. See journal/etcd-load.md.
 constexpr size_t kMaxAskedMemberCount = 16;
 
+// Per member beyond that count: the mean delay after a failed confirmation, and
+// the longest wait for the first voters. See journal/bug-start-of-400-nodes.md.
+constexpr Duration kRetryDelayPerMember = 20ms;
+constexpr Duration kVoterTimeoutPerMember = 100ms;
+
+int64_t CountFurtherMembers(const ClusterView& view) {
+  return std::max(view.members.size(), kMaxAskedMemberCount) -
+         kMaxAskedMemberCount;
+}
+
 }  // namespace
 
 absl::Status Catalog::MakeUnconfirmedError(const std::string& node_ids) {
@@ -317,6 +327,15 @@ Task<Catalog::NodeIdSet> Catalog::SynchronizeNodes(
 // Neither suffices for an emptied store.
 Task<> Catalog::AttemptConfirmation() {
   (co_await Refresh(MonotonicTime::max())).IgnoreError();
+  // Until the controller has chosen voters, a confirmation asks every member.
+  for (const MonotonicTime start_time = loop_.GetTime();
+       copy_.GetVoters().version() == 0 &&
+       view_.controller_node_id != context_.node_id;) {
+    const MonotonicTime deadline =
+        start_time + (kVoterTimeoutPerMember * CountFurtherMembers(view_));
+    if (loop_.GetTime() >= deadline) break;
+    co_await changed_.WaitUntil(deadline);
+  }
   const uint64_t loss_count = loss_count_;
   const uint64_t expiry_count = expiry_count_;
   // Before its registration, a process may have no address of another node.
@@ -377,7 +396,13 @@ Task<> Catalog::AttemptConfirmation() {
             unsatisfied != nullptr ? *unsatisfied : quorums.back(),
             confirmed_ids),
         ", ")));
-    co_await SleepFor(loop_, kStoreRetryDelay);
+    Duration delay = kStoreRetryDelay;
+    const Duration spread =
+        2 * kRetryDelayPerMember * CountFurtherMembers(view_);
+    if (spread > 0s && view_.controller_node_id != context_.node_id) {
+      delay += Duration(loop_.GenerateRandomBits() % spread.count());
+    }
+    co_await SleepFor(loop_, delay);
     // Nodes that have registered again restore the store by themselves, so cut
     // links between them must not keep all of them unready.
     // After a forced recovery, the logs also serve without a majority.

@@ -189,13 +189,19 @@ class StoreBackedDirectory final : public ClusterDirectory {
     for (const auto& subscriber : subscribers_) subscriber();
   }
 
+  Duration ChooseLeaseRetryDelay() const {
+    const StoreIntervals& intervals = mirror_.GetIntervals();
+    return mirror_.ChooseRetryDelay(
+        std::min(intervals.min_retry_spread, intervals.lease_renewal));
+  }
+
   Task<> MaintainLease() {
     while (true) {
       const absl::StatusOr<KeyValueStore::LeaseId> lease_id =
           co_await store_.GrantLease(mirror_.GetIntervals().lease_time_to_live,
                                      GetStoreDeadline());
       if (!lease_id.ok()) {
-        co_await SleepFor(loop_, kStoreRetryDelay);
+        co_await SleepFor(loop_, ChooseLeaseRetryDelay());
         continue;
       }
       lease_id_ = *lease_id;
@@ -206,7 +212,7 @@ class StoreBackedDirectory final : public ClusterDirectory {
         if (status.ok()) renewal_time_ = loop_.GetTime();
         co_await SleepFor(loop_, status.ok()
                                      ? mirror_.GetIntervals().lease_renewal
-                                     : kStoreRetryDelay);
+                                     : ChooseLeaseRetryDelay());
         // A node with a stale view must be neither live nor the controller.
         while (view_ != nullptr && !catalog_.CheckAdmission().ok()) {
           co_await SleepFor(loop_, kCheckInterval);

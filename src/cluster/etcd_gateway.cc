@@ -14,8 +14,6 @@ namespace {
 
 namespace json = boost::json;
 
-// Far above a healthy call (3 ms), and about as long as an election.
-constexpr Duration kHedgeDelay = 250ms;
 // Bounds the copies of one request that wait at a paused member.
 constexpr Duration kAttemptTimeout = 3s;
 // Each unanswered copy costs a connection, so their rate during an outage must
@@ -84,11 +82,13 @@ EtcdGateway::EtcdGateway(AsioEventLoop& loop)
     : loop_(loop), probes_(std::make_shared<ProbeSchedule>(loop)) {}
 
 absl::StatusOr<EtcdGateway> EtcdGateway::Create(
-    AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints,
+    Duration hedge_delay) {
   if (endpoints.urls.empty()) {
     return absl::InvalidArgumentError("expected at least one etcd endpoint");
   }
   EtcdGateway gateway(loop);
+  gateway.hedge_delay_ = hedge_delay;
   for (const std::string& url : endpoints.urls) {
     SIVF_ASSIGN_OR_RETURN(gateway.members_.emplace_back(),
                           HttpClient::Create(loop, url, endpoints.credentials));
@@ -178,7 +178,7 @@ Task<absl::StatusOr<EtcdGateway::Response>> EtcdGateway::SendWithHedging(
       const size_t index = (first_index + attempt_count++) % members_.size();
       StartAttempt(call, index, request, deadline);
       co_await call->attempt_finished.WaitUntil(
-          std::min(deadline, now + kHedgeDelay));
+          std::min(deadline, now + hedge_delay_));
       continue;
     }
     if (now >= probes_->next_time) {

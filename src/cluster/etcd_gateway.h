@@ -10,6 +10,7 @@
 
 #include "base/status.h"
 #include "base/task.h"
+#include "cluster/store_intervals.h"
 #include "rpc/asio_event_loop.h"
 #include "rpc/http_client.h"
 
@@ -27,8 +28,9 @@ class EtcdGateway {
 
   // Returns InvalidArgument unless there is at least one endpoint and each has
   // the form "http[s]://host:port".
-  static absl::StatusOr<EtcdGateway> Create(AsioEventLoop& loop,
-                                            const ClusterEndpoints& endpoints);
+  static absl::StatusOr<EtcdGateway> Create(
+      AsioEventLoop& loop, const ClusterEndpoints& endpoints,
+      Duration hedge_delay = kDefaultStoreIntervals.hedge_delay);
 
   // Posts `request` to `target`, such as "/v3/kv/range". Sends a copy to the
   // next member when one fails or is slow, so the request must tolerate
@@ -67,6 +69,7 @@ class EtcdGateway {
   AsioEventLoop& loop_;
   std::vector<std::unique_ptr<HttpClient>> members_;
   size_t preferred_index_ = 0;
+  Duration hedge_delay_{};
   std::shared_ptr<ProbeSchedule> probes_;
 };
 

@@ -255,9 +255,10 @@ class EtcdStore final : public KeyValueStore {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<KeyValueStore>> CreateEtcdStore(
-    AsioEventLoop& loop, const ClusterEndpoints& endpoints) {
+    AsioEventLoop& loop, const ClusterEndpoints& endpoints,
+    Duration hedge_delay) {
   SIVF_ASSIGN_OR_RETURN(EtcdGateway gateway,
-                        EtcdGateway::Create(loop, endpoints));
+                        EtcdGateway::Create(loop, endpoints, hedge_delay));
   return AddChecksums(std::make_unique<EtcdStore>(loop, std::move(gateway)));
 }
 

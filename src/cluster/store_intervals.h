@@ -25,16 +25,23 @@ struct StoreIntervals {
   // Every node watches each change, so in a large cluster it waits between two
   // watches, and the next one yields the changes of that time together.
   Duration watch_delay_per_node;
-  // A read that has timed out is retried at a random time within at least this
-  // duration, also before the node count is known.
+  // A read or write that has failed is retried at a random time within at least
+  // this duration, also before the node count is known.
   Duration min_retry_spread;
+  // A call is also sent to the next member after this time. In an overloaded
+  // store, each copy adds to the load.
+  Duration hedge_delay;
 };
 
-inline constexpr StoreIntervals kDefaultStoreIntervals{3s, 500ms, 1s, 1ms, 0s};
+// The hedge delay is far above a healthy call (3 ms), and about as long as an
+// election.
+inline constexpr StoreIntervals kDefaultStoreIntervals{3s,  500ms, 1s,
+                                                       1ms, 0s,    250ms};
 
 // Pure workers are most of a large cluster. No election waits for their leases,
 // and the controller's pings notice their failures.
-inline constexpr StoreIntervals kPureWorkerStoreIntervals{12s, 2s, 8s, 4ms, 5s};
+inline constexpr StoreIntervals kPureWorkerStoreIntervals{12s, 2s, 8s,
+                                                          4ms, 5s, 1500ms};
 
 inline const StoreIntervals& GetStoreIntervals(
     const proto::NodeRegistration& node) {

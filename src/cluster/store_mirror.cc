@@ -77,7 +77,9 @@ Task<bool> StoreMirror::AttemptWrite(Write write, MonotonicTime deadline) {
       std::move(write), std::min(deadline, GetStoreDeadline()));
   if (!status.ok() && !absl::IsAborted(status) &&
       loop_.GetTime() + kStoreRetryDelay < deadline) {
-    co_await SleepFor(loop_, kStoreRetryDelay);
+    co_await SleepFor(loop_,
+                      std::min(ChooseRetryDelay(intervals_.min_retry_spread),
+                               deadline - loop_.GetTime()));
   }
   co_return absl::IsAborted(status);
 }
@@ -133,12 +135,15 @@ Task<> StoreMirror::ReadRanges() {
 }
 
 Duration StoreMirror::ChooseReadRetryDelay(const absl::Status& error) const {
-  if (!absl::IsDeadlineExceeded(error)) return kStoreRetryDelay;
-  const int64_t node_count = GetNodeCount();
-  const Duration spread =
+  const int64_t node_count =
+      absl::IsDeadlineExceeded(error) ? GetNodeCount() : 0;
+  return ChooseRetryDelay(
       std::max(intervals_.min_retry_spread,
                kRetrySpreadPerNode *
-                   (node_count > kMaxUnspreadNodeCount ? node_count : 0));
+                   (node_count > kMaxUnspreadNodeCount ? node_count : 0)));
+}
+
+Duration StoreMirror::ChooseRetryDelay(Duration spread) const {
   if (spread == Duration::zero()) return kStoreRetryDelay;
   return kStoreRetryDelay +
          Duration(loop_.GenerateRandomBits() % spread.count());

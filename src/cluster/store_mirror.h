@@ -30,6 +30,9 @@ class StoreMirror {
 
   StoreMirror(EventLoop& loop, KeyValueStore& store, StoreIntervals intervals);
 
+  // Returns kStoreRetryDelay plus a random part of `spread`.
+  Duration ChooseRetryDelay(Duration spread) const;
+
   const StoreIntervals& GetIntervals() const { return intervals_; }
 
   // Follows the store, and calls `on_change` after the first read and after

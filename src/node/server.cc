@@ -141,8 +141,11 @@ absl::Status RunServer(ServerOptions options) {
   AsioEventLoop loop;
   const ClusterEndpoints etcd = {options.etcd_endpoints,
                                  {security.cluster_tls.client}};
-  SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<KeyValueStore> store,
-                        CreateEtcdStore(loop, etcd));
+  SIVF_ASSIGN_OR_RETURN(
+      const std::unique_ptr<KeyValueStore> store,
+      CreateEtcdStore(
+          loop, etcd,
+          GetStoreIntervals(options.node.registration).hedge_delay));
   ReservingFileSystem file_system(GetPosixFileSystem(), options.data_directory);
   SIVF_RETURN_IF_ERROR(file_system.CreateDirectories(options.data_directory));
   DataDirectoryClaim directory_claim(file_system, options.data_directory,
