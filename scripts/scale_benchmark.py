@@ -38,7 +38,6 @@ from scale_cluster import CONTROL_HOST_COUNT, NODE_ROLES, Cluster, Process, plan
 from scale_report import format_summary, summarize_trial
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-READY_TIMEOUT_S = 120
 WARM_UP_S = 1  # That of `sivf bench`.
 
 
@@ -76,6 +75,10 @@ class Benchmark:
             *options.bench_option,
             *arguments,
         ]
+
+    def start_servers(self) -> None:
+        options = self.options
+        self.cluster.start_servers(options.worker_memory_mib, options.start_interval_ms / 1000)
 
     def create_collection(self) -> str:
         coordinators = self.cluster.select_processes("coordinator")
@@ -180,8 +183,7 @@ class Benchmark:
 
     def run_all_steps(self) -> None:
         start_time = time.monotonic()
-        self.cluster.start_servers(self.options.worker_memory_mib)
-        self.cluster.wait_until_ready(READY_TIMEOUT_S)
+        self.start_servers()
         print(f"ready after {time.monotonic() - start_time:.0f} s", flush=True)
         self.load_rows(self.create_collection())
         print(f"loaded after {time.monotonic() - start_time:.0f} s", flush=True)
@@ -219,6 +221,7 @@ def parse_options() -> argparse.Namespace:
     add_option("--output-directory", REPOSITORY / ".cache/scale/output", "logs and results")
     add_option("--truth-directory", REPOSITORY / ".cache/truth", "the true neighbors")
     add_option("--worker-memory-mib", 4096, "memory budget of each worker")
+    add_option("--start-interval-ms", 75, "time between the starts of two workers")
     add_option("--rows", 1_000_000, "rows to load")
     add_option("--dimension", 768, "components per row")
     add_option("--rates", "1000", "searches per second, comma-separated", parse_rates)
@@ -277,8 +280,7 @@ def main() -> None:
                 cluster.stop_servers()
                 shutil.rmtree(cluster.data_directory)
         case "start":
-            cluster.start_servers(options.worker_memory_mib)
-            cluster.wait_until_ready(READY_TIMEOUT_S)
+            benchmark.start_servers()
         case "create":
             print(benchmark.create_collection())
         case "load":

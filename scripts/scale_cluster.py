@@ -12,6 +12,7 @@ from pathlib import Path
 NODE_ROLES = {"control": "log,controller", "coordinator": "coordinator", "worker": "worker"}
 PORT_COUNTS = {"etcd": 3, "control": 2, "coordinator": 2, "worker": 2, "load": 0}
 CONTROL_HOST_COUNT = 3
+READY_TIMEOUT_S = 120
 
 
 @dataclass(frozen=True)
@@ -70,6 +71,18 @@ def fetch_text(url: str) -> str | None:
         return None
 
 
+def wait_until_ready(processes: list[Process]) -> None:
+    deadline = time.monotonic() + READY_TIMEOUT_S
+    for process in processes:
+        while fetch_text(f"{process.url}/readyz") is None:
+            if time.monotonic() > deadline:
+                raise SystemExit(
+                    f"{process.name} is not ready after {READY_TIMEOUT_S} s; see "
+                    f"{process.name}.log in the output directory of {process.host}"
+                )
+            time.sleep(0.5)
+
+
 @dataclass
 class Cluster:
     processes: list[Process]
@@ -122,32 +135,34 @@ class Cluster:
             return None
         return pid if f"--data-dir={self.data_directory / process.name}" in arguments else None
 
-    def start_servers(self, worker_memory_mib: int) -> None:
-        """Starts those that are not running."""
-        self.data_directory.mkdir(parents=True, exist_ok=True)
-        for process in self.select_local_processes("etcd", *NODE_ROLES):
-            if self.find_pid(process) is not None:
-                continue
-            with (self.output_directory / f"{process.name}.log").open("a") as log_file:
-                child = subprocess.Popen(
-                    [self.binary, *self.build_server_arguments(process, worker_memory_mib)],
-                    stdin=subprocess.DEVNULL,
-                    stdout=log_file,
-                    stderr=log_file,
-                    process_group=0,
-                )
-            self.get_pid_path(process).write_text(str(child.pid))
+    def start_server(self, process: Process, worker_memory_mib: int) -> None:
+        """Does nothing if the process is running."""
+        if self.find_pid(process) is not None:
+            return
+        # Hundreds of workers on the host of etcd would otherwise leave it no CPU time.
+        is_niced = process.role == "worker" and bool(self.select_local_processes("etcd"))
+        command = ["nice"] * is_niced + [str(self.binary)]
+        with (self.output_directory / f"{process.name}.log").open("a") as log_file:
+            child = subprocess.Popen(
+                command + self.build_server_arguments(process, worker_memory_mib),
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                process_group=0,
+            )
+        self.get_pid_path(process).write_text(str(child.pid))
 
-    def wait_until_ready(self, timeout_s: float) -> None:
-        deadline = time.monotonic() + timeout_s
-        for process in self.select_local_processes(*NODE_ROLES):
-            while fetch_text(f"{process.url}/readyz") is None:
-                if time.monotonic() > deadline:
-                    raise SystemExit(
-                        f"{process.name} is not ready after {timeout_s} s; see "
-                        f"{self.output_directory / process.name}.log"
-                    )
-                time.sleep(0.2)
+    def start_servers(self, worker_memory_mib: int, worker_interval_s: float) -> None:
+        """Returns once they are ready. The control nodes of all hosts are ready first."""
+        self.data_directory.mkdir(parents=True, exist_ok=True)
+        for process in self.select_local_processes("etcd", "control"):
+            self.start_server(process, worker_memory_mib)
+        wait_until_ready(self.select_processes("control"))
+        start_time = time.monotonic()
+        for process in self.select_local_processes("coordinator", "worker"):
+            time.sleep(max(0, start_time + process.index * worker_interval_s - time.monotonic()))
+            self.start_server(process, worker_memory_mib)
+        wait_until_ready(self.select_local_processes(*NODE_ROLES))
 
     def send_signal(self, process: Process, signal_number: signal.Signals) -> None:
         pid = self.find_pid(process)
