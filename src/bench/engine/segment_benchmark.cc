@@ -139,9 +139,9 @@ class Workload {
     }
     state.counters["recall"] = hit_count / (kRecallQueryCount * k);
     state.counters["probed_rows"] =
-        static_cast<double>(row_counts_.scanned) / kRecallQueryCount;
+        static_cast<double>(last_row_counts.scanned) / kRecallQueryCount;
     state.counters["read_rows"] =
-        static_cast<double>(row_counts_.read) / kRecallQueryCount;
+        static_cast<double>(last_row_counts.read) / kRecallQueryCount;
   }
 
  private:
@@ -168,7 +168,7 @@ class Workload {
     for (size_t i = first; i < first + count; ++i) {
       results.push_back(has_max_keys ? TopK(k, max_keys_[i]) : TopK(k));
     }
-    row_counts_ = ScanAllRows(
+    last_row_counts = ScanAllRows(
         segments_.GetSegments(), queries_.GetVectors().GetRows(first, count),
         std::span(list_ids_).subspan(first * options_.probe_count,
                                      count * options_.probe_count),
@@ -184,7 +184,7 @@ class Workload {
   std::vector<double> max_keys_;  // By query.
   size_t next_query_ = 0;
   // Of the thread's last search.
-  static inline thread_local RowCounts row_counts_;
+  static inline thread_local RowCounts last_row_counts;
 };
 
 void RunBenchmarks(const Options& options) {
