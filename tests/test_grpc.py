@@ -322,7 +322,7 @@ def test_invalid_settings_and_batches_are_refused(stub, collection):
         ({"replication_factor": 1}, "replication_factor is 1"),
         ({"list_count": 0}, "list_count is 0"),
         ({"segment_rows": 999}, "segment_rows is 999"),
-        ({"attributes": {"a": 6}}, "attributes['a'] is 6"),
+        ({"attributes": {"a": 8}}, "attributes['a'] is 8"),
         ({"attributes": {"": 0}}, "name of 0 bytes"),
     ]:
         request = {"collection": collection.name, "settings": {"dimension": 2, **settings}}
@@ -450,6 +450,7 @@ def test_secure_cluster_requires_tls_and_a_sufficient_key(start_cluster):
     for key in (None, read_key + "0"):
         assert find_refusals(key) == dict.fromkeys(methods, "UNAUTHENTICATED")
     write_methods = ["CreateCollection", "DeleteCollection", "CreateSession", "Upsert", "Delete"]
+    write_methods += ["AddAttributes", "SetAlias", "DeleteAlias", "CreateAliasSession"]
     assert find_refusals(read_key) == dict.fromkeys(write_methods, "PERMISSION_DENIED")
     assert get_stream_codes(read_key) == [0, *2 * [grpc.StatusCode.PERMISSION_DENIED.value[0]]]
     assert collection.get_rows([1]) == {}

@@ -273,7 +273,10 @@ INVALID_SHARDS = {
         "category", "x" * 1025, ""
     ),
     "m_10.parquet: column 'stock' has type keyword": lambda: replace_last_value("stock", "1", "1"),
-    "m_10.parquet: column 'stock' has type list": lambda: replace_last_value("stock", [1], [1]),
+    "m_10.parquet: column 'stock' has type list": lambda: replace_last_value("stock", [1.5], [1.5]),
+    r"m_10.parquet: column 'stock' has type integer\[\]": lambda: replace_last_value(
+        "stock", [1], [1]
+    ),
     "m_10.parquet: there is no column 'stock'": lambda: write_metadata(
         LAST_METADATA, 0, stock=None
     ),
