@@ -10,7 +10,7 @@ trainings do not.
 **Attempt.** Aborting only the transaction, so that the job starts again, makes the script pass, because its deletes end. It was not kept: under a
 lasting write rate, every attempt would meet the same limit, and would delay the later jobs.
 
-**State.** Open, and a fix is possible. It needs both folds of the segments that a training has locked, and a spilled record of the changes for the
-rebuilt ones. A mistake in either would return deleted rows, whereas the present failure publishes nothing.
+**Fix.** A training now commits in [steps](rewrite-steps.md), and holds no transaction during the k-means. A step that meets the limit is repeated with fewer
+segments, and the smallest one delays the writers instead.
 
-**Test.** `tests/known_bugs/test_long_training.py`, expected to fail.
+**Tests.** `tests/faults/test_long_training.py`, formerly expected to fail, and `RewriteStepTest.FinishesWhileWritesFillTheHistoryDuringEveryStep`.

@@ -275,8 +275,9 @@ def test_backup_fails_and_leaves_no_file_when_a_segment_loses_all_holders(outage
     assert list((tmp_path / "backup").iterdir()) == []
 
 
-def test_restore_onto_more_nodes_publishes_nothing_when_one_is_lost_and_can_be_repeated(
-    start_cluster, collection, tmp_path
+@pytest.mark.parametrize("loses_both_copies", [False, True])
+def test_restore_onto_more_nodes_fails_only_if_a_part_is_lost_and_can_be_repeated(
+    start_cluster, collection, tmp_path, loses_both_copies
 ):
     expected_rows = get_row_bits(populate_mirror(collection).rows)
     run_client_command("backup", collection, tmp_path / "backup")
@@ -284,16 +285,24 @@ def test_restore_onto_more_nodes_publishes_nothing_when_one_is_lost_and_can_be_r
     target = cluster.get_collection(collection.name, "n1")
     arguments = ["--endpoint", target.client.endpoint, tmp_path / "backup"]
 
-    # The proxy is in front of n0, which then has the only copy of the uploaded part.
+    # The proxy is in front of n0, which then has a copy of the uploaded part.
     staging = cluster.get_collection(collection.name, "n0")
     with suspend_command(staging, "/parts/0", "restore", *arguments) as process:
-        cluster.kill("n0")
+        if loses_both_copies:
+            for path in cluster.list_files("n*/files/*/*.part"):
+                path.unlink()
+        else:
+            assert cluster.list_files("n0/files/*/*.part")
+            cluster.kill("n0")
 
-    assert process.returncode == 1
-    assert "node n0" in process.error
-    assert "no row was imported" in process.error
-    assert target.describe()["row_count"] == 0
-    run_sivf("restore", *arguments)
+    if loses_both_copies:
+        assert process.returncode == 1
+        assert "lost part 0" in process.error
+        assert "no row was imported" in process.error
+        assert target.describe()["row_count"] == 0
+        run_sivf("restore", *arguments)
+    else:
+        assert process.returncode == 0, process.error
     assert_stored_rows_equal(target, expected_rows)
     assert search_exactly(target) == search_exactly(collection)
 

@@ -267,7 +267,7 @@ TEST_P(RewriteStepTest, CommitsSmallStepsWithinAFifthMoreDisk) {
   EXPECT_GT(last_ids.size(), kStepsPerRewrite);
   EXPECT_GT(max_disk_ratio, 1);
   RecordProperty("max_disk_ratio", absl::StrCat(max_disk_ratio));
-  EXPECT_LE(max_disk_ratio, 1.3);
+  EXPECT_LE(max_disk_ratio, 1.2);
   const proto::Manifest& manifest = collection.GetManifest();
   EXPECT_THAT(manifest.models(), SizeIs(1));
   EXPECT_TRUE(IsInServingLayout(manifest));
