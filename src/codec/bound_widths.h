@@ -1,5 +1,5 @@
 // How wide the estimated lower bounds are at ScanMargins of 1. The encoder
-// stores the widths in the factors. journal/codec.md has the measurements.
+// stores the widths in the factors. journal/list-codec.md has the measurements.
 
 #pragma once
 

@@ -44,8 +44,8 @@ struct CenterScale {
 CenterScale RoundCenter(std::span<const float> point, int8_t* values);
 
 // The basis and the codebooks in which all segments of one routing model are
-// encoded; see journal/codec.md. Everything that is computed with it has equal
-// bits on every instruction set. Immutable and thread-safe.
+// encoded; see journal/list-codec.md. Everything that is computed with it has
+// equal bits on every instruction set. Immutable and thread-safe.
 class Codec {
  public:
   // Larger samples do not improve a codec.
@@ -68,7 +68,8 @@ class Codec {
                                             std::span<const ListId> list_ids,
                                             Executor* executor);
 
-  // Returns the codec of a model that has no sample: a function of `centroids`.
+  // Returns an untrained codec, for a model without a sample: a function of
+  // `centroids`.
   static std::shared_ptr<const Codec> Derive(Metric metric,
                                              MatrixView centroids);
 

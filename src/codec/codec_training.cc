@@ -15,7 +15,7 @@ namespace {
 
 // A smaller collection is cheap to scan with isotropic codebooks.
 constexpr size_t kMinSampleRowCount = 4096;
-constexpr size_t kMinCentroidCount = 1024;
+
 // In few dimensions, the rounding of the axes exceeds the distances between
 // neighbors. In very many, the covariance is too large.
 constexpr size_t kMinProjectedDimension = 33;
@@ -55,7 +55,7 @@ void NormalizeRows(std::vector<float>& values, size_t dimension) {
 }
 
 // Returns the directions of evenly spaced `rows` from their centroids, ordered
-// by list, or from the origin if `list_ids` is empty.
+// by list.
 std::vector<float> SampleDirections(const PointSpace& space,
                                     MatrixView centroids, MatrixView rows,
                                     std::span<const ListId> list_ids) {
@@ -64,16 +64,14 @@ std::vector<float> SampleDirections(const PointSpace& space,
   for (size_t i = 0; i < count; ++i) {
     indexes[i] = i * rows.GetRowCount() / count;
   }
-  if (!list_ids.empty()) {
-    std::ranges::sort(
-        indexes, {}, [&](size_t row) { return std::pair(list_ids[row], row); });
-  }
+  std::ranges::sort(indexes, {},
+                    [&](size_t row) { return std::pair(list_ids[row], row); });
   const size_t size = space.GetPaddedDimension();
   std::vector<float> directions(count * size);
   std::vector<float> center(size);
   for (size_t i = 0; i < count; ++i) {
     space.MapRow(rows.GetRow(indexes[i]), &directions[i * size]);
-    if (list_ids.empty()) continue;
+
     space.MapRow(centroids.GetRow(list_ids[indexes[i]]), center.data());
     AddScaled(-1, center.data(), size, &directions[i * size]);
   }
@@ -155,19 +153,20 @@ Codec::Parts TrainParts(PointSpace space, const std::vector<float>& directions,
           std::move(refinement)};
 }
 
-std::shared_ptr<const Codec> CreateCodec(Metric metric, MatrixView centroids,
-                                         MatrixView rows,
-                                         std::span<const ListId> list_ids,
-                                         size_t min_row_count,
-                                         Executor* executor) {
-  PointSpace space = PointSpace::Fit(metric, rows);
-  if (rows.GetRowCount() >= min_row_count) {
+}  // namespace
+
+std::shared_ptr<const Codec> Codec::Train(Metric metric, MatrixView centroids,
+                                          MatrixView sample,
+                                          std::span<const ListId> list_ids,
+                                          Executor* executor) {
+  PointSpace space = PointSpace::Fit(metric, sample);
+  if (sample.GetRowCount() >= kMinSampleRowCount) {
     const std::vector<float> directions =
-        SampleDirections(space, centroids, rows, list_ids);
+        SampleDirections(space, centroids, sample, list_ids);
     // A row that equals its centroid has no direction.
     const float direction_count =
         ComputeDot(directions.data(), directions.data(), directions.size());
-    if (2 * direction_count >= min_row_count) {
+    if (2 * direction_count >= kMinSampleRowCount) {
       return std::make_shared<const Codec>(
           TrainParts(std::move(space), directions, executor), centroids);
     }
@@ -176,20 +175,10 @@ std::shared_ptr<const Codec> CreateCodec(Metric metric, MatrixView centroids,
                                        centroids);
 }
 
-}  // namespace
-
-std::shared_ptr<const Codec> Codec::Train(Metric metric, MatrixView centroids,
-                                          MatrixView sample,
-                                          std::span<const ListId> list_ids,
-                                          Executor* executor) {
-  return CreateCodec(metric, centroids, sample, list_ids, kMinSampleRowCount,
-                     executor);
-}
-
 std::shared_ptr<const Codec> Codec::Derive(Metric metric,
                                            MatrixView centroids) {
-  return CreateCodec(metric, centroids, centroids, {}, kMinCentroidCount,
-                     nullptr);
+  return std::make_shared<const Codec>(
+      CreateIsotropicParts(PointSpace::Fit(metric, centroids)), centroids);
 }
 
 }  // namespace sivf

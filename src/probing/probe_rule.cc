@@ -501,7 +501,8 @@ double ProbeGoal::ComputeCutoff(QueryType type,
                                 std::span<const ListRanking> rankings,
                                 size_t probe_count) const {
   // This multiple of the distance at a tenth of the probed ranks loses this
-  // share of the hits, and each step more halves that; see journal/codec.md.
+  // share of the hits, and each step more halves that; see
+  // journal/list-cutoff.md.
   constexpr float kReferenceMultiple = 1.14F;
   constexpr float kReferenceLoss = 0.02F;
   constexpr float kMultiplePerHalving = 0.048F;
