@@ -46,6 +46,8 @@ struct ListStatistics {
   std::string_view encoded_summaries;
   uint32_t first_list_index = 0;  // The Candidate::list_index of list 0.
   const LongRowSummary* long_rows = nullptr;  // Only under kDot.
+  // The first list of each shard, and then `list_count`. May be empty.
+  std::span<const ListId> shard_boundaries;
 };
 
 }  // namespace sivf

@@ -10,6 +10,7 @@
 #include "probing/estimate_check.h"
 #include "probing/long_rows.h"
 #include "probing/portable_math.h"
+#include "probing/shard_dropping.h"
 
 namespace sivf {
 namespace {
@@ -459,9 +460,33 @@ class ProbeRule {
                count > kMinCoreFactor * core_count) {
       count = kCoreMultiple * core_count;
     }
-    for (const Candidate& list : std::span(lists).first(count)) {
-      is_selected[list.id] = true;
+    for (const uint32_t index : DropShards(estimate, lists, count)) {
+      is_selected[lists[index].id] = true;
     }
+  }
+
+  // Returns the indexes of the `lists` to scan in place of the first `count`.
+  std::vector<uint32_t> DropShards(const HitEstimate& estimate,
+                                   std::span<const Candidate> lists,
+                                   size_t count) const {
+    const ListStatistics& statistics = models_.front();
+    const std::span boundaries = statistics.shard_boundaries;
+    // The ranks that one model needs are scanned in any shard of another.
+    if (models_.size() > 1 || boundaries.size() <= kMinDroppingShardCount) {
+      std::vector<uint32_t> indexes(count);
+      std::iota(indexes.begin(), indexes.end(), 0);
+      return indexes;
+    }
+    std::vector<ShardedList> sharded_lists;
+    sharded_lists.reserve(lists.size());
+    for (const Candidate& list : lists) {
+      const ListId list_id = rankings_.front().list_ids[list.id];
+      const auto shard_end = std::ranges::upper_bound(boundaries, list_id);
+      sharded_lists.push_back(
+          {static_cast<uint32_t>(shard_end - boundaries.begin() - 1),
+           estimate.shares[list.id], statistics.EstimateRowCount(list_id)});
+    }
+    return DropSparseShards(sharded_lists, count);
   }
 
   const std::span<const ListRanking> rankings_;

@@ -77,6 +77,11 @@ ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
         setup.layout.GetModelRowCounts().at(fingerprint)};
     statistics.first_list_index = GetFirstListIndex(manifest, fingerprint);
     statistics.long_rows = setup.layout.FindLongRows(fingerprint);
+    if (const proto::ShardMap& shards = manifest.shard_map();
+        fingerprint == shards.fingerprint()) {
+      statistics.shard_boundaries =
+          std::span(shards.boundaries().data(), shards.boundaries_size());
+    }
     if (fingerprint == calibration.summary_fingerprint()) {
       statistics.encoded_summaries = calibration.list_summaries();
     }
