@@ -312,6 +312,19 @@ TEST_F(SeededSearchTest, AsksOnlyWorkersOfProbedListsUnderTwoModels) {
   }
 }
 
+TEST_F(SeededSearchTest, AnswersWithin80MsWhileAWorkerIsPaused) {
+  PauseNode(FindSegmentToCutOff().node_ids(0));
+  Duration max_latency{};
+  for (const TimedResult& timed :
+       SearchInBurst({.k = 50, .probe_count = 12}, 200us)) {
+    ASSERT_EQ(timed.result.hits.size(), 50);
+    max_latency = std::max(max_latency, timed.latency);
+  }
+  RecordProperty("max_latency_us", static_cast<int>(max_latency / 1us));
+  EXPECT_LT(max_latency, 80ms);
+  EXPECT_GT(GetService().GetMetrics().fanout.hedge_count, 0);
+}
+
 TEST_F(SeededSearchTest, NamesOnlySegmentsWithoutResponsiveHolder) {
   const SearchOptions options{.k = 50, .probe_count = 8, .allow_partial = true};
   const std::vector<SearchResult> expected = Search(options);
