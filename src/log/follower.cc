@@ -64,6 +64,7 @@ Result<proto::LogAppendResponse> Follower::HandleAppend(
            !context_.storage_status.ok();
   });
   proto::LogAppendResponse response = replica.MakeAppendResponse(is_accepted);
+  response.set_is_stopping(context_.is_stopping);
   response.set_storage_error(std::string(GetMessage(context_.storage_status)));
   response.set_available_disk_bytes(context_.disk_space.available_bytes);
   response.set_disk_capacity_bytes(context_.disk_space.capacity_bytes);

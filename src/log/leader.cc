@@ -76,7 +76,7 @@ absl::StatusOr<proto::LogProposeResponse> Leader::HandlePropose(
   ProposerState& proposer = proposers_[request.proposer_id()];
   // A successor needs a log that no longer grows, and the store for its
   // election.
-  const bool is_handing_over = IsLeaving() && is_store_available_;
+  const bool is_handing_over = NeedsSuccessor() && is_store_available_;
   if (request.epoch() != epoch_ || is_handing_over ||
       request.request_number() < proposer.request_number) {
     return absl::FailedPreconditionError(absl::StrFormat(
@@ -357,6 +357,12 @@ void Leader::UpdatePeers() {
 // A replica that cannot write can neither commit nor vote. Unless it is
 // excluded, the other two cannot recover from a restart of one of them.
 ReplicaObservation Leader::ObserveReplica(const NodeId& node_id) const {
+  if (node_id == context_.node.node_id) {
+    // It cannot exclude itself while it leads, nor outlast another's exclusion.
+    if (context_.is_stopping) return {};
+  } else if (peers_.at(node_id)->last_response.is_stopping()) {
+    return {.is_lost = true};
+  }
   const MonotonicTime failure_time =
       node_id == context_.node.node_id
           ? storage_failure_time_
@@ -446,6 +452,10 @@ bool Leader::IsLeaving() const {
   return IsJoint(configuration) &&
          !absl::c_linear_search(configuration.next_replica_node_ids(),
                                 context_.node.node_id);
+}
+
+bool Leader::NeedsSuccessor() const {
+  return IsLeaving() || (context_.is_stopping && CanPeersElect());
 }
 
 std::string Leader::FindRefusal(const proto::LogProposeRequest& request) const {
@@ -546,7 +556,7 @@ void Leader::SendAppend(const NodeId& node_id, Peer& peer,
   request.set_has_quorum(HasResponsiveQuorum() && context_.HasLease());
   request.set_verified_recovery_count(context_.verified_recovery_count);
   request.set_is_quorum_writable(context_.is_quorum_writable.value_or(true));
-  request.set_should_campaign(IsLeaving() &&
+  request.set_should_campaign(NeedsSuccessor() &&
                               peer.commit_index == log.GetLastIndex());
   peer.sent_commit_index = request.commit_index();
   peer.sent_stable_index = request.stable_index();

@@ -94,6 +94,7 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // Whether the other replicas and the store are fit to elect a successor.
   bool CanPeersElect() const;
   bool IsLeaving() const;
+  bool NeedsSuccessor() const;
   std::string FindRefusal(const proto::LogProposeRequest& request) const;
 
   // Advances `released_index_` if a batch is due. Returns when to call it again

@@ -142,6 +142,7 @@ struct LogContext {
   uint64_t verified_recovery_count = 0;
   bool is_loaded = false;
   bool is_dropped = false;
+  bool is_stopping = false;          // See LogService::HandOverLogs.
   absl::Status storage_status;       // Of the last access to the log files.
   bool needs_storage_probe = false;  // A write is due even without entries.
   DiskSpace disk_space;  // Of the log files, about a second ago or later.

@@ -277,6 +277,21 @@ void LogNode::Drop() {
   context_.changed.NotifyAll();
 }
 
+Task<absl::Status> LogNode::HandOver(MonotonicTime deadline) {
+  const auto retained = shared_from_this();
+  context_.is_stopping = true;
+  context_.changed.NotifyAll();
+  // At most one replica can be excluded.
+  const auto is_finished = [this] {
+    return !IsServing() || !IsMemberNode() ||
+           !GetExcludedNodeId(context_.replica.GetCommittedConfiguration())
+                .empty();
+  };
+  co_await context_.WaitUntil(deadline, is_finished);
+  co_return is_finished() ? absl::OkStatus()
+                          : context_.MakeWaitError("this replica's exclusion");
+}
+
 void LogNode::ProbeStorage() {
   context_.needs_storage_probe = context_.replica.IsStoring();
   context_.changed.NotifyAll();

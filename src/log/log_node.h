@@ -54,6 +54,9 @@ class LogNode final : public ReplicatedLog,
   // See LogService::ProbeStorage.
   void ProbeStorage();
 
+  // See LogService::HandOverLogs.
+  Task<absl::Status> HandOver(MonotonicTime deadline);
+
   FileReview& GetFileReview() { return file_review_; }
 
   // Whether the RPC handlers may be called.

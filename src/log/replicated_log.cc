@@ -58,6 +58,20 @@ class LogServiceImpl final : public LogService {
     }
   }
 
+  Task<absl::Status> HandOverLogs(MonotonicTime deadline) override {
+    std::vector<Task<absl::Status>> handovers;
+    for (const auto& [collection_id, entry] : logs_) {
+      if (const std::shared_ptr<LogNode> log = entry.lock())
+        handovers.push_back(log->HandOver(deadline));
+    }
+    absl::Status result;
+    for (const absl::Status& status :
+         co_await WaitForAll(context_.loop, std::move(handovers))) {
+      result.Update(status);
+    }
+    co_return result;
+  }
+
   std::map<NodeId, NodeId> GetRelayNodeIds() const override {
     return router_.GetRelayNodeIds();
   }

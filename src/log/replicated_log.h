@@ -218,6 +218,12 @@ class LogService {
   // that has failed.
   virtual void ProbeStorage() = 0;
 
+  // Prepares the exit of this process, which must follow: each log elects
+  // another leader and excludes this replica, so that the other two may restart
+  // at once. Yields an error if some log has excluded no replica by `deadline`.
+  // The exit is then like a crash, which loses nothing either.
+  virtual Task<absl::Status> HandOverLogs(MonotonicTime deadline) = 0;
+
   // Maps each node that this one does not reach directly to the node that
   // relays its log calls.
   virtual std::map<NodeId, NodeId> GetRelayNodeIds() const = 0;

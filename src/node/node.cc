@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/logging.h"
 #include "cluster/catalog.h"
 
 namespace sivf {
@@ -28,6 +29,15 @@ Node::Node(const NodeContext& context, const NodeOptions& options)
                           &coordinator_),
           options.controller)) {
   directory_->GetCatalog().SetRepairDelay(options.controller.repair_delay);
+}
+
+Task<> Node::HandOver(MonotonicTime deadline) {
+  directory_->SetControllerCandidacy(false);
+  const absl::Status status =
+      co_await registry_.GetLogService().HandOverLogs(deadline);
+  if (!status.ok()) {
+    LogWarning("exiting without a handover: %s", GetMessage(status));
+  }
 }
 
 }  // namespace sivf

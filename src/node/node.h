@@ -29,6 +29,10 @@ class Node {
   CollectionRegistry& GetRegistry() { return registry_; }
   Worker& GetWorker() { return *worker_; }
 
+  // Gives up the controller's role and the log replicas' duties before an exit,
+  // which must follow. Yields by `deadline`.
+  Task<> HandOver(MonotonicTime deadline);
+
  private:
   const std::unique_ptr<ClusterDirectory> directory_;
   CollectionRegistry registry_;

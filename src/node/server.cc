@@ -22,6 +22,7 @@
 #include "node/process_identity.h"
 #include "node/reserving_file_system.h"
 #include "node/resource_budgets.h"
+#include "node/termination.h"
 #include "rpc/asio_event_loop.h"
 #include "rpc/network_address.h"
 #include "rpc/tcp_transport.h"
@@ -211,6 +212,7 @@ absl::Status RunServer(ServerOptions options) {
         .detach();
   }
   StartMemoryMonitor(memory_bytes);
+  HandOverAtTermination(loop, node);
   LogCertificateWarningsDaily(loop, security);
   LogInfo("node %s listens on %s, with %d threads and %s kernels", node_id,
           registration.http_endpoint(), options.thread_count,
