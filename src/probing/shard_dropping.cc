@@ -15,6 +15,10 @@ constexpr double kRowCountPerShard = 50'000;
 // The estimates of the last lists are the least reliable.
 constexpr double kMaxRowCountFactor = 1.35;
 
+// The replacing lists, chosen for their estimates among the last ones, hold
+// fewer hits than the dropped ones at an equal estimate.
+constexpr double kReplacementFactor = 1.25;
+
 // Bounds the time for a search of many shards, which gains little.
 constexpr size_t kMaxDroppedShardCount = 64;
 
@@ -61,18 +65,23 @@ std::vector<size_t> RankShards(std::span<const ShardedList> lists,
   return ranks;
 }
 
-// Returns the first lists of the shards above `dropped_count` that equal
+// Returns the first lists of the shards above `dropped_count` that replace
 // `original` in number and hits, or nullopt if they have too many rows.
 std::optional<Selection> SelectReplacement(std::span<const ShardedList> lists,
                                            std::span<const size_t> shard_ranks,
                                            size_t dropped_count,
                                            const Selection& original) {
   Selection selection;
+  double required_share = original.hit_share;
+  for (const uint32_t index : original.indexes) {
+    if (shard_ranks[index] > dropped_count) continue;
+    required_share += (kReplacementFactor - 1) * lists[index].hit_share;
+  }
   for (uint32_t index = 0; index < lists.size(); ++index) {
     if (shard_ranks[index] <= dropped_count) continue;
     selection.AddList(lists, index);
     if (selection.row_count > kMaxRowCountFactor * original.row_count) break;
-    if (selection.hit_share >= original.hit_share &&
+    if (selection.hit_share >= required_share &&
         selection.indexes.size() >= original.indexes.size()) {
       return selection;
     }
