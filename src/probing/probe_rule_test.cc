@@ -88,6 +88,31 @@ TEST(ProbeRuleTest, ScansMoreListsForAGreaterKTargetOrLevel) {
   }
 }
 
+TEST(ProbeRuleTest, ScansFewerShardsOnlyIfThereAreMany) {
+  TestLists lists;
+  const ListRanking ranking = lists.Rank(kListCount);
+  const ProbeGoal goal = MakeGoal(50, 14, 0.01);
+  const std::vector<uint32_t> all_ranks = lists.Decide(goal).ranks;
+  // The first shard has half of the lists, and each other one has one.
+  std::vector<ListId> boundaries((kListCount / 2) + 1);
+  std::iota(boundaries.begin(), boundaries.end(), kListCount / 2);
+  boundaries.insert(boundaries.begin(), 0);
+  const auto count_small_shards = [&](const std::vector<uint32_t>& ranks) {
+    return std::ranges::count_if(ranks, [&](uint32_t rank) {
+      return ranking.list_ids[rank] >= kListCount / 2;
+    });
+  };
+  lists.statistics.shard_boundaries = boundaries;
+  const std::vector<uint32_t> ranks = lists.Decide(goal).ranks;
+  EXPECT_LT(count_small_shards(ranks), count_small_shards(all_ranks));
+  EXPECT_GE(ranks.size(), all_ranks.size());
+  EXPECT_EQ(ranks.front(), 0);
+
+  boundaries.erase(boundaries.begin() + 1, boundaries.begin() + 10);
+  lists.statistics.shard_boundaries = boundaries;
+  EXPECT_EQ(lists.Decide(goal).ranks, all_ranks);
+}
+
 TEST(ProbeRuleTest, ContinuesOnlyIfTheHitsAreFarAway) {
   const TestLists lists;
   const size_t count = lists.Decide(kGoal).ranks.size();

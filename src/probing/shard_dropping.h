@@ -11,8 +11,9 @@
 
 namespace sivf {
 
-// With fewer shards, a batch of queries asks every worker anyway.
-inline constexpr size_t kMinDroppingShardCount = 33;
+// That of 64 workers. With fewer, a dropped shard seldom spares a worker, and a
+// batch of queries asks every worker anyway.
+inline constexpr size_t kMinDroppingShardCount = 256;
 
 struct ShardedList {
   uint32_t shard_index = 0;
