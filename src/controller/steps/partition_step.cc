@@ -38,10 +38,10 @@ Task<absl::StatusOr<std::vector<TaskInput>>> GroupInputs(
     const Term& term, std::vector<TaskInput> inputs, uint64_t max_row_count) {
   SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(term));
   co_return co_await RunPlanning(term, inputs.size(), [&] {
-    return GroupByHolder(
-        std::move(inputs), workers,
-        std::min(max_row_count,
-                 CountRows(inputs) / (kMinRunsPerWorker * workers.size())));
+    const uint64_t share =
+        CountRows(inputs) / (kMinRunsPerWorker * workers.size());
+    return GroupByHolder(std::move(inputs), workers,
+                         std::min(max_row_count, share));
   });
 }
 
