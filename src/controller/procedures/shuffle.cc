@@ -68,7 +68,10 @@ std::vector<bool> FindFragmentedShards(const ShardLayout& layout,
   for (const proto::SegmentInfo& segment : segments) {
     const size_t first = layout.FindListShard(segment.list_begin());
     const size_t last = layout.FindListShard(segment.list_end() - 1);
-    if (first == last && segment.deleted_row_count() == 0) continue;
+    if (first == last && segment.deleted_row_count() == 0 &&
+        !HasLegacyFormat(segment)) {
+      continue;
+    }
     for (size_t i = first; i <= last; ++i) is_fragmented[i] = true;
   }
   return is_fragmented;

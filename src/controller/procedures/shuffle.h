@@ -20,7 +20,7 @@ struct ShufflePlan {
 
 // Chooses the shards, and ends `transaction`. Commits their removal if the
 // collection needs none. With `is_full`, the plan also rewrites each shard that
-// has deleted rows or more segments than it needs.
+// has deleted rows, an earlier format, or more segments than it needs.
 //
 // `segments` are those that `transaction` locks, and include all of the current
 // model. `is_full` requires an exact `deleted_row_count`.
