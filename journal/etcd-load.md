@@ -18,9 +18,9 @@ We first blamed the lease renewals and watches, which are linear. Reading the co
 
 | Change | Effect |
 |---|---|
-| Above 16 members, a confirmation asks only the voters, if enough of them are live and etcd was not emptied. | The condition for success is unchanged: it always was a quorum of voters. One new node among 40 causes 10 reads instead of READS_BEFORE. |
+| Above 16 members, a confirmation asks only the voters, if enough of them are live and etcd was not emptied. | The condition for success is unchanged: it always was a quorum of voters. One new node among 40 causes 10 reads instead of 48. |
 | A read that times out is retried after a random delay of up to 25 ms per node, above 16 nodes; on a pure worker up to at least 5 s. | Overload no longer sustains itself. Not measured alone. |
-| A *pure worker*, whose only role is `worker`, has a lease of 12 s, renews it every 2 s, and keeps a watch for 8 s. | 37 idle pure workers and 3 controllers send 35 requests per second instead of REQUESTS_BEFORE. |
+| A *pure worker*, whose only role is `worker`, has a lease of 12 s, renews it every 2 s, and keeps a watch for 8 s. | 37 idle pure workers and 3 controllers send 35 requests per second instead of 124. |
 | A pure worker waits 4 ms per node between two watches, instead of 1 ms. | All of them together start at most 250 watches per second, at any size. |
 
 The counts are from `StoreLoadTest`, in the simulation.
