@@ -1,4 +1,4 @@
-"""Audits of ordinary queries narrow the scan of their class. Other queries must keep their recall."""
+"""Audits of ordinary queries narrow the scan of their class. Other queries keep their recall."""
 
 import numpy as np
 import pytest

@@ -26,6 +26,10 @@ constexpr ScanMargins kMaxMargins = {1.5, 1.5, 1.5};
 constexpr uint64_t kMaxWideMarginRowCount = 50'000;
 constexpr ScanMargins kWideMargins = {2, 1.5, 1.5};
 
+// The first hits lie farthest below their estimates. A default search is not
+// affected, since it orders more rows than these by their distances.
+constexpr uint32_t kMaxWideMarginK = 25;
+
 // The hits of a central query are the rows that lie toward it from the centers
 // of their lists, which the default bounds of lists do not expect.
 constexpr ScanMargins kCentralMargins = {3, 1.5, 1.5};
@@ -125,6 +129,12 @@ ScanMargins SelectWiderMargins(const ScanMargins& left,
 ScanMargins GetSafeMargins(QueryType type, uint64_t row_count) {
   if (type == QueryType::kCentral) return kCentralMargins;
   return row_count <= kMaxWideMarginRowCount ? kWideMargins : ScanMargins{};
+}
+
+ScanMargins GetExplicitMargins(QueryType type, uint64_t row_count, uint32_t k) {
+  const ScanMargins margins = GetSafeMargins(type, row_count);
+  return k > kMaxWideMarginK ? margins
+                             : SelectWiderMargins(margins, kWideMargins);
 }
 
 ScanMargins GetReferenceMargins(QueryType type, uint64_t row_count) {

@@ -30,6 +30,10 @@ constexpr double kUnusualExtraListCount = 3;
 // removed rows, without further levels.
 constexpr uint64_t kMaxHeadroomRowCount = 1'000'000;
 
+// From this size, a stored row is as hard as an unseen query, and audits take
+// long. So ordinary queries have the narrow margins of the calibration at once.
+constexpr uint64_t kMinUnauditedNarrowRowCount = 1'000'000;
+
 // Long rows in skipped lists may take this part of the permitted miss. A round
 // for them leaves half of that.
 constexpr double kLongRowMissShare = 0.5;
@@ -510,7 +514,9 @@ bool ProbeGoal::AllowsNarrowMargins(QueryType type) const {
   // kDot, a few long rows can be most hits, and a sample misses them.
   return GetSafeMargins(type, calibrated_row_count) == ScanMargins{} &&
          !has_filter && metric != Metric::kDot &&
-         (levels.trial_level.has_value() || levels.IsAudited(GetClass(type)));
+         (levels.trial_level.has_value() || levels.IsAudited(GetClass(type)) ||
+          (type == QueryType::kOrdinary &&
+           calibrated_row_count >= kMinUnauditedNarrowRowCount));
 }
 
 ScanMargins ProbeGoal::GetMargins(QueryType type) const {

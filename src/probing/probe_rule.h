@@ -33,7 +33,8 @@ struct ProbeGoal {
   }
 
   // Returns the margins of the level of `type`. They are narrower than their
-  // defaults only in a trial, or once audits of the class have confirmed them.
+  // defaults only in a trial, in a large collection, or once audits of the
+  // class have confirmed them.
   ScanMargins GetMargins(QueryType type) const;
 
   // Returns ScanMargins::cutoff for a first round of `probe_count` lists. It is

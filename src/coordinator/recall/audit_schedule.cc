@@ -20,7 +20,7 @@ constexpr Duration kMaxCreditDuration = 2s;
 
 constexpr double kMaxSuspectShare = 0.8;
 
-// An exact search costs about ten audits.
+// An exact search costs more than the rest of an audit.
 constexpr size_t kAuditsPerVerification = 16;
 constexpr size_t kVerifiedAuditCountAfterLoss = 64;
 

@@ -163,8 +163,7 @@ TrialSearcher::Results<std::vector<Hit>> TrialSearcher::FindNeighbors(
     ReferenceEffort effort) {
   const SegmentLayout& layout = *scope_.layout;
   const uint32_t dimension = scope_.snapshot.manifest->settings().dimension();
-  const SearchOptions exact =
-      MakeExactReference(options, effort.exact_probe_count, layout, dimension);
+  const SearchOptions exact = MakeExactReference(options, layout, dimension);
   const bool is_exact = AllowsExactReference(layout, dimension);
   const SearchOptions reference =
       is_exact ? exact : MakeWideReference(options, effort.probe_count, layout);

@@ -35,10 +35,9 @@ class TrialSearcher {
 
   struct ReferenceEffort {
     uint32_t probe_count = 0;  // About that of default searches; 0 if unknown.
-    // An exact search of at least `exact_probe_count` lists verifies this many
-    // queries, and all others if it shows a loss.
+    // An exact search of the nearest lists verifies this many queries, and all
+    // others if it shows a loss.
     size_t verified_query_count = 0;
-    uint32_t exact_probe_count = 1;
   };
 
   // Yields at least the true top `options.k` of each query, nearest first.

@@ -62,8 +62,7 @@ Task<absl::Status> MeasureQuery(TrialSearcher& searcher,
                                 proto::RecallSample& sample) {
   const TrialSearcher::ReferenceEffort effort{
       .probe_count = results[0].stats.probe_count,
-      .verified_query_count = is_verified ? inputs.size() : 0,
-      .exact_probe_count = results[0].stats.probe_count};
+      .verified_query_count = is_verified ? inputs.size() : 0};
   SIVF_CO_ASSIGN_OR_RETURN(
       std::vector<std::vector<Hit>> neighbors,
       co_await searcher.FindNeighbors(inputs, options, effort));

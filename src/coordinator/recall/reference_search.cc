@@ -14,7 +14,7 @@ namespace {
 // An exact search may scan this many components: for each query if those are
 // all, and otherwise for a sample of the queries.
 constexpr double kMaxCheapComponentCount = 1 << 22;
-constexpr double kMinExactComponentCount = 1 << 24;
+constexpr double kMaxExactComponentCount = 1 << 24;
 
 constexpr Duration kWorkPerHit = 1us;
 constexpr Duration kWorkPerList = 50ns;
@@ -41,16 +41,14 @@ SearchOptions MakeWideReference(SearchOptions options, uint32_t probe_count,
   return options;
 }
 
-SearchOptions MakeExactReference(SearchOptions options, uint32_t probe_count,
+SearchOptions MakeExactReference(SearchOptions options,
                                  const SegmentLayout& layout,
                                  uint32_t dimension) {
   const double list_count = layout.GetMaxListCount();
   options.is_exact = true;
-  options.probe_count = static_cast<uint32_t>(std::min(
-      list_count,
-      std::max<double>(probe_count,
-                       std::ceil(list_count * kMinExactComponentCount /
-                                 CountComponents(layout, dimension)))));
+  options.probe_count = static_cast<uint32_t>(
+      std::min(list_count, std::ceil(list_count * kMaxExactComponentCount /
+                                     CountComponents(layout, dimension))));
   return options;
 }
 

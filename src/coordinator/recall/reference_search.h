@@ -23,8 +23,8 @@ SearchOptions MakeWideReference(SearchOptions options, uint32_t probe_count,
                                 const SegmentLayout& layout);
 
 // Returns the options of an exact search, which finds the rows that even wide
-// bounds discard, in at least the nearest `probe_count` lists.
-SearchOptions MakeExactReference(SearchOptions options, uint32_t probe_count,
+// bounds discard, in as many of the nearest lists as a fixed cost allows.
+SearchOptions MakeExactReference(SearchOptions options,
                                  const SegmentLayout& layout,
                                  uint32_t dimension);
 

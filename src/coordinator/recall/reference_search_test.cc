@@ -8,17 +8,14 @@
 namespace sivf {
 namespace {
 
-TEST(ReferenceSearchTest, ExactReferenceCoversTheNearestListsOrAFixedCost) {
+TEST(ReferenceSearchTest, ExactReferenceScansTheNearestListsAtAFixedCost) {
   constexpr uint32_t kListCount = 1024;
   struct Case {
     uint64_t row_count;
-    uint32_t probe_count;
     uint32_t expected_exact_count;
   };
-  for (const Case& test_case : {Case{1 << 17, 1, kListCount},
-                                {1 << 21, 1, 64},
-                                {1 << 25, 10, 10},
-                                {1 << 25, kListCount, kListCount}}) {
+  for (const Case& test_case :
+       {Case{1 << 17, kListCount}, {1 << 21, 64}, {1 << 30, 1}}) {
     const auto manifest = std::make_shared<proto::Manifest>();
     manifest->add_models()->set_list_count(kListCount);
     proto::SegmentInfo& segment = *manifest->add_segments();
@@ -28,12 +25,10 @@ TEST(ReferenceSearchTest, ExactReferenceCoversTheNearestListsOrAFixedCost) {
                                  .probe_count = test_case.expected_exact_count,
                                  .is_exact = true,
                                  .compiled_filter = "filter"};
-    EXPECT_EQ(
-        MakeExactReference({.k = 7, .compiled_filter = "filter"},
-                           test_case.probe_count, SegmentLayout(manifest), 128),
-        expected)
-        << test_case.row_count << " rows, " << test_case.probe_count
-        << " lists";
+    EXPECT_EQ(MakeExactReference({.k = 7, .compiled_filter = "filter"},
+                                 SegmentLayout(manifest), 128),
+              expected)
+        << test_case.row_count << " rows";
   }
 }
 
