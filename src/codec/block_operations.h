@@ -1,0 +1,129 @@
+// Portable operations on blocks of codes, for the kernels of CodeScan. Internal
+// to this module.
+
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <cstdint>
+#include <limits>
+#include <type_traits>
+
+#include "codec/code_table.h"
+#include "codec/vector_math.h"
+
+namespace sivf {
+
+// Calls `body` with `word_count`, as a constant for the most common sizes.
+template <size_t kFirst, size_t kSecond, typename Body>
+SIVF_INLINE void SpecializeWordCount(size_t word_count, const Body& body) {
+  if (word_count == kFirst) {
+    body(std::integral_constant<size_t, kFirst>());
+  } else if (word_count == kSecond) {
+    body(std::integral_constant<size_t, kSecond>());
+  } else {
+    body(word_count);
+  }
+}
+
+// Calls `body(index)` for the blocks in [begin, end), and prefetches ahead.
+template <typename Block, typename Body>
+SIVF_INLINE void VisitBlocks(const Block* blocks, size_t begin, size_t end,
+                             size_t word_count, const Body& body) {
+  const auto prefetch_block = [&](const Block& block) SIVF_INLINE_LAMBDA {
+    for (size_t w = 0; w < word_count; ++w) {
+      __builtin_prefetch(block.words + w * block.size);
+    }
+    __builtin_prefetch(block.words + word_count * block.size - 1);
+  };
+  constexpr size_t kPrefetchLineCount = 80;
+  const size_t distance = kPrefetchLineCount / word_count + 1;
+  for (size_t i = begin; i < std::min(end, begin + distance); ++i) {
+    prefetch_block(blocks[i]);
+  }
+  for (size_t i = begin; i < end; ++i) {
+    prefetch_block(blocks[std::min(i + distance, end - 1)]);
+    body(i);
+  }
+}
+
+// Returns the bits of a block's `size` rows from `position`, and reads only
+// their words.
+SIVF_INLINE uint32_t GetLaneMask(const uint64_t* row_mask, size_t position,
+                                 size_t size) {
+  constexpr size_t kBitCount = 64;
+  const size_t shift = position % kBitCount;
+  const uint64_t low = row_mask[position / kBitCount] >> shift;
+  const uint64_t high = row_mask[(position + size - 1) / kBitCount]
+                        << 1 << (kBitCount - 1 - shift);
+  return (low | high) & ((uint32_t{1} << size) - 1);
+}
+
+// Requires that no lane is NaN.
+SIVF_INLINE float FindMinimum(Float32x16 lanes) {
+  const auto select = [](auto left, auto right) SIVF_INLINE_LAMBDA {
+    return left < right ? left : right;
+  };
+  const auto eight = select(
+      __builtin_shufflevector(lanes, lanes, 0, 1, 2, 3, 4, 5, 6, 7),
+      __builtin_shufflevector(lanes, lanes, 8, 9, 10, 11, 12, 13, 14, 15));
+  const auto four = select(__builtin_shufflevector(eight, eight, 0, 1, 2, 3),
+                           __builtin_shufflevector(eight, eight, 4, 5, 6, 7));
+  const auto two =
+      select(four, __builtin_shufflevector(four, four, 2, 3, 2, 3));
+  return select(two[0], two[1]);
+}
+
+SIVF_INLINE Float32x16 ComputeRoots(Float32x16 scores) {
+  return __builtin_elementwise_sqrt(SelectMaxima(scores, Float32x16{}));
+}
+
+// Returns the greater of `bounds` and `parent_bound` in the lanes of `mask`,
+// and infinity in the others.
+SIVF_INLINE Float32x16 MaskBounds(Float32x16 bounds, float parent_bound,
+                                  uint32_t mask) {
+  const Int32x16 lane_bits = (Int32x16{} + 1) << kLaneIndexes;
+  return (lane_bits & static_cast<int32_t>(mask)) != 0
+             ? SelectMaxima(bounds, BroadcastFloat(parent_bound))
+             : BroadcastFloat(std::numeric_limits<float>::infinity());
+}
+
+// Writes word w of records[i] to block[16 w + i]. `word_count` is a multiple of
+// 4.
+SIVF_INLINE void TransposeRecords(const uint32_t* const* records,
+                                  size_t word_count, uint32_t* block) {
+  using Quarter = Lanes<int32_t, 4>;
+  for (size_t w = 0; w < word_count; w += 4) {
+    const auto load_pair = [&](size_t i) SIVF_INLINE_LAMBDA {
+      return __builtin_shufflevector(LoadLanes<Quarter>(records[i] + w),
+                                     LoadLanes<Quarter>(records[i + 4] + w), 0,
+                                     1, 2, 3, 4, 5, 6, 7);
+    };
+    Int32x16 words[4];
+#pragma unroll
+    for (size_t i = 0; i < 4; ++i) {
+      words[i] =
+          __builtin_shufflevector(load_pair(i), load_pair(i + 8), 0, 1, 2, 3, 4,
+                                  5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15);
+    }
+#pragma unroll
+    for (int round = 0; round < 2; ++round) {
+      const Int32x16 input[] = {words[0], words[1], words[2], words[3]};
+#pragma unroll
+      for (size_t i = 0; i < 2; ++i) {
+        words[2 * i] =
+            __builtin_shufflevector(input[i], input[i + 2], 0, 16, 1, 17, 4, 20,
+                                    5, 21, 8, 24, 9, 25, 12, 28, 13, 29);
+        words[2 * i + 1] =
+            __builtin_shufflevector(input[i], input[i + 2], 2, 18, 3, 19, 6, 22,
+                                    7, 23, 10, 26, 11, 27, 14, 30, 15, 31);
+      }
+    }
+#pragma unroll
+    for (size_t i = 0; i < 4; ++i) {
+      StoreLanes(block + (w + i) * kBlockCodeCount, words[i]);
+    }
+  }
+}
+
+}  // namespace sivf
