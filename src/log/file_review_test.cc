@@ -1,5 +1,7 @@
 // Files and running nodes whose entries are not those of the cluster's log.
 
+#include <gtest/gtest-spi.h>
+
 #include <array>
 
 #include "absl/strings/match.h"
@@ -261,6 +263,20 @@ TEST_P(FileReviewTest, TwoClonedDisksDoNotOverwriteAnEntryBesideAnEmptyStore) {
   cluster_->GetStore().RestoreImage({});
   cluster_->StartNode(leader_);
   ExpectRefusalOfTwoClonedDisks(clone);
+}
+
+// Known issue: "Two losses of state at once can lose data without notice".
+TEST_P(FileReviewTest, TwoClonedDisksWaitBesideAnEmptyOneAndAnEmptyStore) {
+  const ClusterImage clone = RunClone(1, 3);
+  CrashAllAfterOneEntry();
+  // The state machines would otherwise report each differing entry.
+  cluster_->GetHistory() = {};
+  cluster_->GetStore().RestoreImage({});
+  WipeNode(leader_);
+  RestartWithDisk(*cluster_, follower_, clone);
+  RestartWithDisk(*cluster_, other_follower_, clone);
+  const bool is_served = cluster_->Read(follower_).ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
 }
 
 TEST_P(FileReviewTest, ClaimOfTheOriginalDoesNotConfirmTwoClonedDisks) {
