@@ -4,7 +4,7 @@
 
 **Cause.** Nothing named the cluster. [An ID had been rejected](foreign-catalog-files.md) because empty nodes on an emptied etcd would draw another, and lock the old disks out.
 
-**Fix.** The controller draws the ID once the catalog is confirmed, and each registration carries the ID of its directory. [The rules](../docs/operations.md#foreign-directories) answer that objection:
+**Fix.** The controller draws the ID once the catalog is confirmed, and each registration carries the ID of its directory. [The rules](catalog-rules.md#foreign-directories) answer that objection:
 an ID binds only a file or an etcd with a collection or a drop, and empty nodes neither draw one nor answer 404 while a registered node has one.
 
 **Rejected.** Restoring the first directory at once, and undoing that when others outvote it, would serve foreign collections meanwhile. Requiring a majority of the directory's own voters would keep

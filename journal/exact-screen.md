@@ -15,7 +15,7 @@ query is limited by reading 140 bytes per row: 49–63 GB/s from L3, so 145–18
 
 ## The bound
 
-`docs/exact-search.md` has the proof. These choices were reasoned, not measured against their alternatives:
+[exact-screen-proof.md](exact-screen-proof.md) has the proof. These choices were reasoned, not measured against their alternatives:
 
 - **Triangle inequality, not Cauchy–Schwarz, for L2.** Its error scales with the distance between query and row, which
   is small for the rows that matter. It also needs one factor per row, not two.

@@ -2,7 +2,7 @@
 
 **Problem.** The target is twice the best Faiss configuration at equal recall. "Best" is easy to understate, so the
 sweep covers codecs, list counts, refinement factors, kernels and coarse quantizers. The final figures are in
-[docs/benchmarks.md](../docs/benchmarks.md), and they meet the target only in part. The first two sections
+[earlier-benchmarks.md](earlier-benchmarks.md), and they meet the target only in part. The first two sections
 describe the 1-bit codec that [projected codes](projected-codes.md) replaced.
 
 ## The sweep

@@ -1,6 +1,6 @@
 # What features cost searches
 
-`bench/measure_feature_cost.py` runs `sivf bench` at a fixed rate with each feature; docs/benchmarks.md has its table. Features that
+`bench/measure_feature_cost.py` runs `sivf bench` at a fixed rate with each feature; [earlier-benchmarks.md](earlier-benchmarks.md#cost-of-features) has its table. Features that
 are always on cost nothing measurable. Operations that need CPU raise latency several times, and no remedy has been adopted.
 
 ## Errors of method

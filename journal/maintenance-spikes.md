@@ -33,7 +33,7 @@ The changes were measured together. The causes occur at different times, which l
 | A flush started 520 calls, 160 builds and 160 copies at once | The background row above | Tasks start 20 ms apart, one per builder, and copy 20 MB/s in chunks of 256 KiB |
 | The tail's ID table shrank at each flush and grew again | The remaining 578 faults, at 57,000 rows | It keeps its size, so it grows only before the first flush |
 | A fold wrote all bitmaps at once | The remaining peak of the disk threads, with a window of 186 ms | One bitmap at a time per worker. The peak stayed, with all nodes on one file system. |
-| A background calibration searched without a pause, at the priority of users | Four times the query threads' CPU in single samples of the [steady-state run](../docs/benchmarks.md#steady-state) | It searches a fifth of the time |
+| A background calibration searched without a pause, at the priority of users | Four times the query threads' CPU in single samples of the [steady-state run](earlier-benchmarks.md#steady-state) | It searches a fifth of the time |
 
 Work that has fallen behind is not paced: a tail that fills within 2 s or has twice the threshold, and a merge of over 8 inputs.
 

@@ -141,7 +141,7 @@ the third run, the 200 exact searches had a recall of 0.948, where the [new esti
 ## Result on sixteen cores
 
 Three runs of `scripts/benchmark --duration 20` at `047d6b2` alternated with the baseline on an idle machine
-([every run](../docs/benchmarks.md#results)). They did not alternate with `02c50b9`, which ran on another machine of that size.
+([every run](earlier-benchmarks.md#results)). They did not alternate with `02c50b9`, which ran on another machine of that size.
 
 | | `02c50b9` | `047d6b2` |
 |---|---|---|

@@ -94,12 +94,12 @@ expected recall; a rule that abandons hard queries is cheaper, but fails the kin
 The runs of the middle row alternated with others of 0.1.0, which took 442 to 512 µs. The rule saves 12% of the rows and spends that again:
 about 30 µs on ranking 2.25 times the lists and on two estimates, and the rest on the fan-outs of the 3% of the queries that
 take a second round, and on the safer bounds for [near duplicates](near-duplicates.md). A batch of 115 queries nearly always has such a query, and
-both estimates run on the event loop. At the latency limit, this [costs 18% of the sustained rate](../docs/benchmarks.md#results). Next steps: make the first decision while the batch waits, and let second rounds join the next batch.
+both estimates run on the event loop. At the latency limit, this [costs 18% of the sustained rate](earlier-benchmarks.md#results). Next steps: make the first decision while the batch waits, and let second rounds join the next batch.
 
 ## Speed on forty machines
 
 At 300M rows and 65,536 lists the rule is **a regression**: 60,000 queries/s passed and 80,000 failed, where 0.1.0 passed 80,000 with Zipf
-and 100,000 with the uniform mix on the same machines ([the runs](../docs/benchmarks.md#searches-under-writes)). The 2% more CPU at a fixed rate on 10M rows
+and 100,000 with the uniform mix on the same machines ([the runs](earlier-benchmarks.md#searches-under-writes)). The 2% more CPU at a fixed rate on 10M rows
 did not predict this.
 
 | At 100,000 queries/s | Lists probed | Rows scanned | Recall |

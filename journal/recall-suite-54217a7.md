@@ -1,6 +1,6 @@
 # The recall suite with the probe rule
 
-One run of `bench/measure_recall.py` at commit `54217a7`, with the real embeddings. [docs/benchmarks.md](../docs/benchmarks.md#recall-of-default-searches) has the method,
+One run of `bench/measure_recall.py` at commit `54217a7`, with the real embeddings. [earlier-benchmarks.md](earlier-benchmarks.md#recall-of-default-searches) has the method,
 and [probe-rule.md](probe-rule.md) the design. Earlier runs during the design failed 1 to 3 cases, all under `dot`: profiles on text (0.914 to 0.948),
 deleted categories (0.919), and `embedding` at `k` = 1 (0.924).
 

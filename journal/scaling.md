@@ -5,7 +5,7 @@
 The design is for 400 workers and 6,000 segments, but nothing had run with more than 40 nodes.
 `bench/measure_scaling.py` runs 50 to 400 processes on one machine with the same load and compares their costs. The
 machine had a load average of 50 to 500 throughout, so the evidence is counts and CPU time. Every figure is a single run.
-The current figures are in [benchmarks](../docs/benchmarks.md#up-to-400-nodes).
+The current figures are in [benchmarks](earlier-benchmarks.md#up-to-400-nodes).
 
 The first guess was that applying the manifest would be quadratic, because each edit copies it on every node. The median
 node's CPU time for the import was 1.7, 1.8 and 2.2 s at 50, 100 and 200 nodes, so it was not: an import publishes all its

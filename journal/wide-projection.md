@@ -101,7 +101,7 @@ At recall 0.95, as the median and range of 7 interleaved rounds. The last two ro
 reads a float32 centroid. Finer lists need cheaper routing and cheaper list terms first.
 
 Against the best of five PCA and PQ codecs of Faiss, with 2,048 lists for both, `embedding` is 2.46 times as fast for single queries and 1.26 times in batches.
-[Benchmarks](../docs/benchmarks.md#one-core-against-faiss) has the rates. The target of 2 is missed in batches.
+[Benchmarks](earlier-benchmarks.md#one-core-against-faiss) has the rates. The target of 2 is missed in batches.
 
 In the recall suite, `embedding` at 300,000 rows and the images lost at most 0.43 for `k` from 1 to 10,000, with and without filters. Text and `embedding` lost at most 0.34 for
 queries that were scaled or had no component outside the axes.
