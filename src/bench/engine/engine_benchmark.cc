@@ -165,17 +165,22 @@ std::vector<int64_t> RunSearch(std::span<const Segment* const> segments,
   return ids;
 }
 
-std::shared_ptr<const RoutingModel> AddTrainedCodec(const RoutingModel& model,
-                                                    MatrixView rows,
-                                                    Executor& executor) {
+// Returns the model that training gives for `centroids`, with its codec.
+std::shared_ptr<const RoutingModel> CreateTrainedModel(Metric metric,
+                                                       MatrixView centroids,
+                                                       MatrixView rows,
+                                                       Executor& executor) {
+  const auto model = RoutingModel::Create(metric, centroids,
+                                          ChooseRoutingRule(metric, centroids))
+                         .value();
   const size_t count = std::min(rows.GetRowCount(), Codec::kMaxSampleRowCount);
   RowBatch sample{.dimension = rows.dimension};
   for (size_t i = 0; i < count; ++i) {
     sample.AppendRow(i, rows.GetRow(i * rows.GetRowCount() / count));
   }
   return RoutingModel::Parse(
-             model.SerializeWithTrainedCodec(sample.GetVectors(), executor),
-             model.GetFingerprint())
+             model->SerializeWithTrainedCodec(sample.GetVectors(), executor),
+             model->GetFingerprint())
       .value();
 }
 
@@ -186,11 +191,9 @@ void AnswerSearches(Arguments arguments) {
   const MappedArray<ListId> list_ids(arguments[4]);
   const MappedArray<float> queries(arguments[5]);
   ThreadPool pool("build", kThreadCount);
-  const auto model =
-      AddTrainedCodec(*RoutingModel::Create(ParseMetric(arguments[0]).value(),
-                                            {centroids.GetValues(), dimension})
-                           .value(),
-                      {rows.GetValues(), dimension}, pool);
+  const auto model = CreateTrainedModel(ParseMetric(arguments[0]).value(),
+                                        {centroids.GetValues(), dimension},
+                                        {rows.GetValues(), dimension}, pool);
   const size_t segment_count =
       (list_ids.GetValues().size() + kRowsPerSegment - 1) / kRowsPerSegment;
   if (std::filesystem::is_empty(arguments[6])) {
