@@ -23,11 +23,12 @@ below the noise. A switch took 9 to 16 ms.
 
 A retry with the former collection's session must succeed if the write was applied, and otherwise get a 409
 that stays true. Reading the session table is not enough, because the first attempt may still wait in a paused
-node. So a command in a session carries the log index at which its alias was read. The retry raises a fence
-in the former collection to the current index, and then asks the session table through the log.
+node. So the retry goes through the former collection's log, where the session records the highest refused
+sequence number. No write up to that number is applied through an alias afterwards.
 
-One gap remains: an attempt that is delayed before it reads the alias, until the alias has been switched back,
-is applied although its retry got 409.
+The first design gave each command the log index at which its alias was read, and let the retry raise a fence to
+the current index. It took two log entries, and had a gap: an attempt that was delayed until the alias had been
+switched back read a later index, and was applied although its retry had got 409.
 
 `DELETE /v1/collections/{alias}` is refused. It would be ambiguous, and one of its meanings loses data.
 

@@ -114,7 +114,9 @@ def test_session_stays_bound_to_its_collection(collections):
     old.post("delete", ids=[1], **identity)
     set_alias(alias, old)
     assert upsert(13, [1, 1]).status == 200
-    assert old.get_rows([1, 13]).keys() == {13}
+    # A delayed copy of the refused write arrives after the switch back.
+    assert_error(upsert(11, [1, 1]), 409, "ALREADY_EXISTS")
+    assert old.get_rows([1, 11, 13]).keys() == {13}
 
 
 def test_repeated_change_does_not_undo_a_later_one(collections):

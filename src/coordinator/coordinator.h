@@ -163,21 +163,22 @@ class Coordinator final : public Service {
   // of `name`. Since this node's catalog may lag, it resolves `name` again if
   // the call fails on a deleted collection and CheckRebinding permits that.
   // It also repeats a call that was invalid for an outdated schema. Before each
-  // call, it sets `alias_version` as FollowAlias does, or else clears it.
+  // call, it sets `alias_use`, unless that is null.
   template <typename Call>
   std::invoke_result_t<Call, const CollectionPointer&> CallWithCollection(
       const std::string& name, MonotonicTime deadline, Call call,
-      CallKind kind = CallKind::kRead,
-      proto::AliasVersion* alias_version = nullptr) {
+      CallKind kind = CallKind::kRead, proto::AliasUse* alias_use = nullptr) {
     const MonotonicTime start_time = context_.loop.GetTime();
     while (true) {
       SIVF_CO_ASSIGN_OR_RETURN(CollectionPointer collection,
                                co_await registry_.ResolveName(name, deadline));
-      if (alias_version != nullptr) alias_version->Clear();
       const bool is_alias = collection->IsAlias();
+      if (alias_use != nullptr) {
+        *alias_use = is_alias ? proto::ALIAS_CURRENT : proto::ALIAS_NONE;
+      }
       if (is_alias) {
-        SIVF_CO_ASSIGN_OR_RETURN(
-            collection, co_await FollowAlias(name, deadline, alias_version));
+        SIVF_CO_ASSIGN_OR_RETURN(collection,
+                                 co_await FollowAlias(name, deadline));
       }
       const int attribute_count = CountAttributes(*collection);
       auto result = co_await call(collection);
@@ -201,23 +202,17 @@ class Coordinator final : public Service {
   }
 
   // Yields the collection that has `name`, or that the alias `name` names after
-  // every acknowledged change. In the latter case, sets `alias_version` unless
-  // it is null.
-  Result<CollectionPointer> FollowAlias(
-      const std::string& name, MonotonicTime deadline,
-      proto::AliasVersion* alias_version = nullptr);
+  // every acknowledged change.
+  Result<CollectionPointer> FollowAlias(const std::string& name,
+                                        MonotonicTime deadline);
 
   // Yields a fresh snapshot of the alias's log, or NotFound if `alias` is none.
   Result<Snapshot> ReadAlias(const std::string& alias, MonotonicTime deadline);
 
-  // Takes an `alias_version` that CallWithCollection has set or cleared.
-  static void SetAliasVersion(const proto::AliasVersion& alias_version,
-                              proto::Command& command);
-
   // Returns the collection of a write's session, if the write has reached
   // another `collection` through an alias.
   static std::optional<CollectionId> FindFormerCollectionId(
-      const Collection& collection, const proto::AliasVersion& alias_version,
+      const Collection& collection, proto::AliasUse alias_use,
       const std::optional<WriteIdentity>& identity);
 
   // Answers such a write from the log of its session: yields what
@@ -226,7 +221,6 @@ class Coordinator final : public Service {
   Result<LogIndex> AnswerFormerSession(CollectionId former_id,
                                        proto::Command command,
                                        WriteIdentity identity,
-                                       proto::AliasVersion alias_version,
                                        MonotonicTime deadline);
 
   // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.

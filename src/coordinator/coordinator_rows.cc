@@ -261,18 +261,18 @@ Service::Result<LogIndex> Coordinator::WriteRows(
     const std::string& name, proto::Command command,
     const RequestVectors& vectors, const std::optional<WriteIdentity>& identity,
     MonotonicTime deadline) {
-  proto::AliasVersion alias_version;
+  proto::AliasUse alias_use = proto::ALIAS_NONE;
   const auto propose = [&](const CollectionPointer& collection) {
     if (identity.has_value()) {
       if (const auto former_id =
-              FindFormerCollectionId(*collection, alias_version, identity)) {
+              FindFormerCollectionId(*collection, alias_use, identity)) {
         // The rows suit the alias's collection, and are never applied.
         proto::Command empty_write;
         empty_write.mutable_write_rows();
         return AnswerFormerSession(*former_id, empty_write, *identity,
-                                   alias_version, deadline);
+                                   deadline);
       }
-      SetAliasVersion(alias_version, command);
+      command.set_alias_use(alias_use);
     }
     Result<LogIndex> write = ProposeWrite(context_, tail_budget_, *collection,
                                           command, vectors, identity, deadline);
@@ -284,7 +284,7 @@ Service::Result<LogIndex> Coordinator::WriteRows(
                               std::move(write)));
   };
   co_return co_await CallWithCollection(name, deadline, propose,
-                                        CallKind::kWrite, &alias_version);
+                                        CallKind::kWrite, &alias_use);
 }
 
 Service::Result<LogIndex> Coordinator::UpsertRows(

@@ -8,7 +8,6 @@
 #include "attributes/schema.h"
 #include "base/bytes.h"
 #include "log/replicated_log.h"
-#include "metadata/alias_fences.h"
 #include "metadata/import_edits.h"
 #include "metadata/job_edits.h"
 #include "metadata/manifest.h"
@@ -126,8 +125,9 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
         sessions_.IsApplied(command.session_id(), command.sequence_number(),
                             command.nonce()));
     if (is_applied) return absl::OkStatus();
+    SIVF_RETURN_IF_ERROR(sessions_.CheckAliasUse(
+        command.session_id(), command.sequence_number(), command.alias_use()));
   }
-  SIVF_RETURN_IF_ERROR(CheckAliasFence(command, *manifest_));
   const std::shared_ptr<const proto::Manifest> original = manifest_;
   if (command.has_commit_transactions()) {
     SIVF_RETURN_IF_ERROR(CommitEdit(command));
@@ -178,8 +178,9 @@ absl::Status CollectionState::WriteRows(const proto::Command& command) {
         sessions_.IsApplied(write.session_id(), write.sequence_number(),
                             write.nonce()));
     if (is_applied) return absl::OkStatus();
+    SIVF_RETURN_IF_ERROR(sessions_.CheckAliasUse(
+        write.session_id(), write.sequence_number(), command.alias_use()));
   }
-  SIVF_RETURN_IF_ERROR(CheckAliasFence(command, *manifest_));
   const MatrixView vectors{ViewBytesAs<float>(write.upsert_vectors()),
                            manifest_->settings().dimension()};
   SIVF_RETURN_IF_ERROR(ValidateRows(write, vectors));
@@ -269,9 +270,6 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       }
       if (command.update_settings().abandons_restore()) {
         manifest.set_is_restoring(false);
-      }
-      if (command.update_settings().has_alias_fence()) {
-        RaiseAliasFence(command.update_settings().alias_fence(), manifest);
       }
       return UpdateSettings(command.update_settings(),
                             *manifest.mutable_settings());

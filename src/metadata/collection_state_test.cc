@@ -513,23 +513,23 @@ TEST_F(CollectionStateTest, CollectionCannotBecomeAnAlias) {
               IsError(StatusCode::kInvalidArgument, "alias_target"));
 }
 
-TEST_F(CollectionStateTest, AliasFenceRejectsOnlyUnappliedEarlierWrites) {
+TEST_F(CollectionStateTest, WriteRefusedForAFormerAliasStaysRefused) {
   ASSERT_OK(Apply("open_session {}"));
-  const auto delete_row = [&](int sequence_number, int alias_id, int version) {
+  const auto delete_row = [&](int sequence_number, std::string_view alias_use) {
     return Apply(absl::StrFormat(
         "write_rows { delete_ids: 1 session_id: 1 sequence_number: %d } "
-        "alias_version { alias_id: %d index: %d }",
-        sequence_number, alias_id, version));
+        "alias_use: %s",
+        sequence_number, alias_use));
   };
-  ASSERT_OK(delete_row(1, 7, 4));
-  ASSERT_OK(Apply("update_settings { alias_fence { alias_id: 7 index: 5 } }"));
-  ASSERT_OK(Apply("update_settings { alias_fence { alias_id: 7 index: 2 } }"));
+  const auto is_refusal = IsError(StatusCode::kAlreadyExists, "alias");
+  ASSERT_OK(delete_row(1, "ALIAS_CURRENT"));
+  EXPECT_THAT(delete_row(3, "ALIAS_FORMER"), is_refusal);
+  EXPECT_THAT(delete_row(2, "ALIAS_FORMER"), is_refusal);
   RestoreFromCheckpoint();
-  EXPECT_OK(delete_row(1, 7, 0));
-  EXPECT_THAT(delete_row(2, 7, 4),
-              IsError(StatusCode::kAlreadyExists, "alias"));
-  EXPECT_OK(delete_row(3, 7, 6));
-  EXPECT_OK(delete_row(4, 8, 4));
+  EXPECT_OK(delete_row(1, "ALIAS_FORMER"));
+  EXPECT_THAT(delete_row(3, "ALIAS_CURRENT"), is_refusal);
+  EXPECT_OK(delete_row(4, "ALIAS_CURRENT"));
+  EXPECT_OK(delete_row(3, "ALIAS_NONE"));
 }
 
 }  // namespace

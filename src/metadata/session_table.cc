@@ -63,6 +63,22 @@ absl::StatusOr<bool> SessionTable::IsNumberApplied(
          std::prev(next)->second >= sequence_number;
 }
 
+absl::Status SessionTable::CheckAliasUse(uint64_t session_id,
+                                         uint64_t sequence_number,
+                                         proto::AliasUse alias_use) {
+  if (alias_use == proto::ALIAS_NONE) return absl::OkStatus();
+  std::optional<uint64_t>& max_refused_number =
+      sessions_.at(session_id).max_refused_number;
+  if (alias_use == proto::ALIAS_FORMER) {
+    max_refused_number =
+        std::max(max_refused_number.value_or(0), sequence_number);
+  }
+  if (max_refused_number < sequence_number) return absl::OkStatus();
+  return absl::AlreadyExistsError(
+      "the alias has named another collection than that of session_id; open a "
+      "new session");
+}
+
 void SessionTable::MarkApplied(uint64_t session_id, uint64_t sequence_number,
                                LogIndex index, const proto::StateLimits& limits,
                                uint64_t nonce) {
@@ -153,6 +169,9 @@ void SessionTable::SaveSessions(proto::Checkpoint& checkpoint) const {
     state.set_session_id(session_id);
     state.set_last_used_index(session.last_used_index);
     state.set_min_sequence_number(session.min_sequence_number);
+    if (session.max_refused_number.has_value()) {
+      state.set_max_refused_number(*session.max_refused_number);
+    }
     for (const auto& [first, last] : session.applied_ranges) {
       state.add_applied_ranges(first);
       state.add_applied_ranges(last);
@@ -176,6 +195,9 @@ SessionTable SessionTable::RestoreSessions(
     Session& session = table.sessions_[state.session_id()];
     session.last_used_index = state.last_used_index();
     session.min_sequence_number = state.min_sequence_number();
+    if (state.has_max_refused_number()) {
+      session.max_refused_number = state.max_refused_number();
+    }
     for (int i = 0; i + 1 < state.applied_ranges_size(); i += 2) {
       session.applied_ranges[state.applied_ranges(i)] =
           state.applied_ranges(i + 1);

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 
 #include "base/status.h"
 #include "base/types.h"
@@ -33,6 +34,13 @@ class SessionTable {
   absl::StatusOr<bool> IsApplied(uint64_t session_id, uint64_t sequence_number,
                                  uint64_t nonce = 0) const;
 
+  // Requires that IsApplied returns false. Returns AlreadyExists for
+  // ALIAS_FORMER, and from then on for ALIAS_CURRENT with that number or a
+  // lower one. So a delayed copy of a refused write is not applied, even if the
+  // alias names this collection again.
+  absl::Status CheckAliasUse(uint64_t session_id, uint64_t sequence_number,
+                             proto::AliasUse alias_use);
+
   // Requires that IsApplied returns false. Beyond `limits`, forgets the lowest
   // numbers of the session with the most ranges.
   void MarkApplied(uint64_t session_id, uint64_t sequence_number,
@@ -46,6 +54,7 @@ class SessionTable {
   struct Session {
     LogIndex last_used_index = 0;
     uint64_t min_sequence_number = 0;
+    std::optional<uint64_t> max_refused_number;
     // First to last number of disjoint, non-adjacent ranges.
     std::map<uint64_t, uint64_t> applied_ranges;
   };

@@ -65,8 +65,7 @@ Service::Result<Snapshot> Coordinator::ReadAlias(const std::string& alias,
 }
 
 Service::Result<Coordinator::CollectionPointer> Coordinator::FollowAlias(
-    const std::string& name, MonotonicTime deadline,
-    proto::AliasVersion* alias_version) {
+    const std::string& name, MonotonicTime deadline) {
   std::optional<std::string> missing_target;
   while (true) {
     SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer entry,
@@ -90,26 +89,14 @@ Service::Result<Coordinator::CollectionPointer> Coordinator::FollowAlias(
       missing_target = target_name;
       continue;
     }
-    if (alias_version != nullptr) {
-      alias_version->set_alias_id(snapshot->collection_id);
-      alias_version->set_index(snapshot->index);
-    }
     co_return target;
   }
 }
 
-void Coordinator::SetAliasVersion(const proto::AliasVersion& alias_version,
-                                  proto::Command& command) {
-  command.clear_alias_version();
-  if (alias_version.alias_id() != 0) {
-    *command.mutable_alias_version() = alias_version;
-  }
-}
-
 std::optional<CollectionId> Coordinator::FindFormerCollectionId(
-    const Collection& collection, const proto::AliasVersion& alias_version,
+    const Collection& collection, proto::AliasUse alias_use,
     const std::optional<WriteIdentity>& identity) {
-  if (alias_version.alias_id() == 0 || !identity.has_value()) {
+  if (alias_use == proto::ALIAS_NONE || !identity.has_value()) {
     return std::nullopt;
   }
   const auto session = EntryHandle::Parse(identity->session_id);
@@ -121,7 +108,7 @@ std::optional<CollectionId> Coordinator::FindFormerCollectionId(
 
 Service::Result<LogIndex> Coordinator::AnswerFormerSession(
     CollectionId former_id, proto::Command command, WriteIdentity identity,
-    proto::AliasVersion alias_version, MonotonicTime deadline) {
+    MonotonicTime deadline) {
   const absl::Status dropped_error = absl::AlreadyExistsError(
       "session_id belongs to a collection that no longer exists; open a new "
       "session");
@@ -129,16 +116,9 @@ Service::Result<LogIndex> Coordinator::AnswerFormerSession(
       co_await registry_.ResolveId(former_id, deadline);
   if (absl::IsNotFound(former.status())) co_return dropped_error;
   SIVF_CO_RETURN_IF_ERROR(former.status());
-  proto::Command fence;
-  *fence.mutable_update_settings()->mutable_alias_fence() = alias_version;
-  absl::StatusOr<LogIndex> index = co_await (*former)->Propose(fence, deadline);
-  // The fence rejects this version, unless the session has applied the write.
-  alias_version.set_index(0);
-  SetAliasVersion(alias_version, command);
-  if (index.ok()) {
-    index = co_await ProposeInSession(**former, std::move(command),
-                                      std::move(identity), deadline);
-  }
+  command.set_alias_use(proto::ALIAS_FORMER);
+  const absl::StatusOr<LogIndex> index = co_await ProposeInSession(
+      **former, std::move(command), std::move(identity), deadline);
   if (absl::IsNotFound(index.status())) co_return dropped_error;
   co_return index;
 }

@@ -543,22 +543,21 @@ Service::Result<std::string> Coordinator::CreateEntryHandle(
     command.mutable_submit_job()->set_may_use_reserved_slot(true);
   }
   EntryHandle handle;
-  proto::AliasVersion alias_version;
+  proto::AliasUse alias_use = proto::ALIAS_NONE;
   const auto propose = [&](const CollectionPointer& collection) {
     handle.collection_id = collection->GetId();
     if (!identity.has_value()) return collection->Propose(command, deadline);
     if (const auto former_id =
-            FindFormerCollectionId(*collection, alias_version, identity)) {
+            FindFormerCollectionId(*collection, alias_use, identity)) {
       handle.collection_id = *former_id;
-      return AnswerFormerSession(*former_id, command, *identity, alias_version,
-                                 deadline);
+      return AnswerFormerSession(*former_id, command, *identity, deadline);
     }
-    SetAliasVersion(alias_version, command);
+    command.set_alias_use(alias_use);
     return ProposeInSession(*collection, command, *identity, deadline);
   };
-  SIVF_CO_ASSIGN_OR_RETURN(handle.index, co_await CallWithCollection(
-                                             name, deadline, propose,
-                                             CallKind::kWrite, &alias_version));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      handle.index, co_await CallWithCollection(name, deadline, propose,
+                                                CallKind::kWrite, &alias_use));
   co_return handle.Format();
 }
 
