@@ -61,3 +61,15 @@ current ones, and for a collection without shards that has at least half as many
 
 ## Measurements
 
+Real image embeddings (500,000 × 768 float16, `segment_rows` 15,000), four nodes with two copies, on three cores of a loaded machine. CPU seconds of the nodes,
+from `/proc`, attributed by the job's progress. One run of each with the same binary; an earlier direct import took 84 in all. Wall times mean nothing under that load.
+
+| | Upload | Training | Partitioning | Building | Calibration | All | Peak disk |
+|---|---|---|---|---|---|---|---|
+| Direct | 8.9 | 14.8 | 7.2 | 27.9 | 27.5 | 87 (173 µs per row) | 3,857 MiB |
+| Row ranges, then a full compaction in steps | 8.4 | 13.1 | | 20.9 + 39.6 | 25.8 + 22.0 | 131 | 3,110 MiB |
+
+Upload, partitioning and building are the costs that grow with the rows: 88 µs per row. The target of 85 µs includes the training, so it is missed at this size.
+A full compaction after the direct import rewrote nothing.
+
+These runs had a bug that clang-tidy found: a row count was taken after its vector had been moved, so that each part became a run of its own.

@@ -25,7 +25,7 @@ could not touch a locked segment, and the open transaction kept the change histo
 - **Writes.** The k-means runs without a transaction. Its segments are only reserved against merges, so folds go on. A step that nearly fills the change history is
   aborted, and repeated with a quarter of the bytes. If a step of one group is aborted too, the next ones are not, and writers get 429 once the history is full.
 - **New shards** come from a sample of 2,500 rows each. The rows of the first step are no sample: they are those of some old shards.
-- **Recall.** A calibration follows a step once a quarter of the rows are new or rewritten.
+- **Recall.** A calibration follows a step once it is stale and a minute has passed.
 
 ## Options
 
@@ -39,7 +39,9 @@ could not touch a locked segment, and the open transaction kept the change histo
 
 The price is that a rewrite in several steps writes each row twice, and that a cancelled retraining leaves two models until the next one.
 
-## A wrong guess
+## Wrong guesses
+
+At first every stale calibration was renewed between the steps. In the retraining below, the four calibrations took 101 of 164 CPU seconds, and the levels hardly moved.
 
 The transaction in which a full compaction counts its deleted rows seemed too short to matter. With slow workers and a small history it was aborted in every attempt,
 and the job failed (`FinishesWhileWritesFillTheHistoryDuringEveryStep`). It cannot be divided, so it is now exempt from the abort.
@@ -49,3 +51,16 @@ and the job failed (`FinishesWhileWritesFillTheHistoryDuringEveryStep`). It cann
 In the simulation (4 nodes, 16 shards, no minimum step), segment and run files peaked at 1.16 times the bytes that the manifest named during a retraining,
 1.15 during a shuffle and 1.11 during a full compaction. `RewriteSimulationTest` injects five crashes, wipes, pauses or partitions into each job, and compares all rows.
 
+The cluster simulations, with their concurrent clients, were run once with the same small steps. The 210 seeds of `KeepsPromisesUnderRandomFaults` passed. One seed of
+its variants failed: a compaction took 81 s against a limit of 60, probably from the waits of 7 s between steps. It passes with the default step size, which those tests keep.
+
+One run on real image embeddings (500,000 × 768 float16, `segment_rows` 15,000, four nodes on three cores of a loaded machine), before the interval between
+calibrations existed:
+
+| Job | Steps | CPU seconds, without calibration | Peak disk, from 1,659 MiB |
+|---|---|---|---|
+| Retraining | 4 + 4 | 63, of which k-means 13, partitioning 6, building 43 | 2,827 MiB |
+| Full compaction of row ranges | 4 + 4 | 40 | 2,715 MiB |
+
+This collection has 830 MiB per copy, so a step is a quarter of it and none waits for the removal of files. The bound of 20% applies from 8 GiB on, and was
+measured only in the simulation. Exact results were equal before and after the retraining.

@@ -20,8 +20,9 @@ namespace {
 // The sizes of the new shards then have a standard error of 2%.
 constexpr double kSampledRowsPerShard = 2500;
 
-// The share of new rows after which a calibration follows a step. A quarter of
-// rewritten rows causes one too.
+// A calibration may follow a step after this time without one, and does so if
+// it is stale by this share. More of them would cost more than the steps.
+constexpr Duration kCalibrationInterval = 60s;
 constexpr double kStepAddedShare = 0.1;
 
 // Returns the current model if a step of the job has committed it, or null.
@@ -186,10 +187,12 @@ class Retraining {
     SIVF_CO_RETURN_IF_ERROR(co_await transaction.Commit(std::move(edit)));
     // Searches would otherwise use the estimated levels until the last step. A
     // lost model cannot be searched, and a failure only leaves those levels.
-    const auto manifest = job_.term.GetManifest();
-    if (manifest->models_size() > 1 && !IsModelReplacement(job_) &&
-        !runner_.FitsInOneStep(*manifest)) {
+    EventLoop& loop = job_.term.GetLoop();
+    if (job_.term.GetManifest()->models_size() > 1 &&
+        !IsModelReplacement(job_) &&
+        loop.GetTime() >= calibration_time_ + kCalibrationInterval) {
       (co_await UpdateCalibration(job_, kStepAddedShare)).IgnoreError();
+      calibration_time_ = loop.GetTime();
     }
     co_return absl::OkStatus();
   }
@@ -209,6 +212,7 @@ class Retraining {
   const ShardPlan plan_;
   const SegmentId max_source_id_;
   StepRunner runner_{job_};
+  MonotonicTime calibration_time_ = job_.term.GetLoop().GetTime();
 };
 
 Task<absl::Status> StartRetraining(const Scope& job, uint32_t list_count) {
