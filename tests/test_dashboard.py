@@ -135,6 +135,17 @@ def test_dashboard_follows_the_cluster(start_cluster, dashboard):
     assert "-" not in dashboard.get_text("rates")
 
 
+def test_dashboard_shows_the_schema_and_the_jobs(start_cluster, dashboard):
+    collection = start_cluster().get_collection("items")
+    collection.create(2, attributes={"tags": "keyword[]"})
+    job_id = collection.post("imports")["job_id"]
+    dashboard.browser.get(collection.client.endpoint)
+    dashboard.wait_for_text("schema", "Attributes: tags: keyword[]")
+    dashboard.wait_for_rows("jobs", [0, 1], [[job_id, "import"]])
+    collection.client.call("DELETE", f"/v1/jobs/{job_id}")
+    dashboard.wait_for_rows("jobs", [0, 2, 3], [[job_id, "failed", "the job was cancelled"]])
+
+
 def test_console_searches_and_shows_user_text_as_text(start_cluster, dashboard, tmp_path):
     cluster = start_cluster()
     collection = cluster.get_collection("items")

@@ -98,6 +98,7 @@ function renderSegments(segments) {
 function describeCollection() {
   const name = selector.value;
   getElement("settings").textContent = "";
+  getElement("schema").textContent = "";
   renderSegments([]);
   return reportErrors("collection-error", async () => {
     if (name === "") return;
@@ -108,8 +109,35 @@ function describeCollection() {
       `${collection.metric} · ${collection.replication_factor} copies · ` +
       `target recall ${collection.target_recall} · ` +
       `default nprobe ${collection.default_nprobe ?? "not calibrated"}`;
+    const types = Object.entries(collection.attributes).map(([field, type]) => `${field}: ${type}`);
+    getElement("schema").textContent = `Attributes: ${types.join(" · ") || "none"}`;
     renderSegments(collection.segments);
   });
+}
+
+function listJobs() {
+  const name = selector.value;
+  return reportErrors("jobs-error", async (isLatest) => {
+    let jobs = [];
+    try {
+      if (name !== "") ({ jobs } = await fetchJson(`v1/jobs?collection=${name}`, POLL_OPTIONS));
+    } finally {
+      if (isLatest()) {
+        renderTable("jobs", jobs.toReversed(), {
+          Job: (job) => createElement("code", job.job_id),
+          Kind: (job) => job.kind,
+          State: (job) => createStatus(job.state, job.state !== "failed"),
+          Detail: (job) => job.error?.message ?? job.progress ?? "",
+        });
+      }
+    }
+  });
+}
+
+// A collection without a leader delays this poll, which must not delay that of the node.
+async function pollJobs() {
+  await listJobs();
+  setTimeout(pollJobs, POLL_INTERVAL_MS);
 }
 
 // Parses JSON so that JSON.stringify reproduces the integers above 2^53.
@@ -160,9 +188,11 @@ async function pollNode() {
 }
 
 selector.addEventListener("change", describeCollection);
+selector.addEventListener("change", listJobs);
 getElement("reload").addEventListener("click", describeCollection);
 getElement("console").addEventListener("submit", (event) => {
   event.preventDefault();
   reportErrors("search-error", runSearch);
 });
 pollNode();
+pollJobs();
