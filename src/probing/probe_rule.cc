@@ -540,7 +540,7 @@ double ProbeGoal::ComputeCutoff(QueryType type,
   constexpr size_t kRankDivisor = 10;
   constexpr size_t kMinRank = 2;
   // The loss is this share of the accepted miss.
-  constexpr double kLossShare = 0.4;
+  constexpr double kLossShare = 0.2;
   constexpr double kMaxMissScale = 1.5;
   constexpr float kMaxLoss = 0.04F;
   constexpr double kNoCutoff = ScanMargins{}.cutoff;
