@@ -47,16 +47,16 @@ SIVF_INLINE void VisitBlocks(const Block* blocks, size_t begin, size_t end,
   }
 }
 
-// Returns the bits of a block's `size` rows from `position`, and reads only
-// their words.
-SIVF_INLINE uint32_t GetLaneMask(const uint64_t* row_mask, size_t position,
+// Returns the bits of `size` rows from `position`, and reads only their words.
+// Requires `size` in [1, 63].
+SIVF_INLINE uint64_t GetLaneMask(const uint64_t* row_mask, size_t position,
                                  size_t size) {
   constexpr size_t kBitCount = 64;
   const size_t shift = position % kBitCount;
   const uint64_t low = row_mask[position / kBitCount] >> shift;
   const uint64_t high = row_mask[(position + size - 1) / kBitCount]
                         << 1 << (kBitCount - 1 - shift);
-  return (low | high) & ((uint32_t{1} << size) - 1);
+  return (low | high) & ((uint64_t{1} << size) - 1);
 }
 
 // Requires that no lane is NaN.

@@ -54,6 +54,23 @@ float ComputeCutoffScore(double cutoff, const ScoreScale& scale,
       scale.slope);
 }
 
+// Returns a bit for each of `count` FineListRows in `row_words` that may have a
+// row in `row_mask`. Their rows count from `first_position`.
+uint32_t FindMarkedFineLists(const uint64_t* row_mask, size_t first_position,
+                             const uint32_t* row_words, size_t count) {
+  constexpr size_t kMaxTestedRowCount = 63;
+  uint32_t lane_mask = 0;
+  for (size_t lane = 0; lane < count; ++lane) {
+    const auto rows = FineListRows::Unpack(row_words[lane]);
+    const bool may_have_row =
+        rows.row_count == 0 || rows.row_count > kMaxTestedRowCount ||
+        GetLaneMask(row_mask, first_position + rows.first_row,
+                    rows.row_count) != 0;
+    lane_mask |= static_cast<uint32_t>(may_have_row) << lane;
+  }
+  return lane_mask;
+}
+
 }  // namespace
 
 void CodeScan::Start(const PreparedQuery& query, const ScanMargins& margins,
@@ -284,22 +301,29 @@ bool CodeScan::ExpandLocalLists(float limit, size_t max_count) {
     const float cutoff =
         ComputeCutoffScore(margins_.cutoff, query_->score_scale_, *list);
     for (uint32_t i = 0; i < list->fine_count; i += kBlockCodeCount) {
-      fine_cutoffs_.push_back(cutoff);
       const auto size =
           std::min<uint32_t>(kBlockCodeCount, list->fine_count - i);
-      fine_.blocks[fine_.block_count++] = {
-          words + i * word_count,
-          score,
-          bound,
-          list_index,
-          list->first_row,
-          list->row_width,
-          static_cast<uint16_t>(size),
-          static_cast<uint16_t>((1 << size) - 1)};
+      uint32_t lane_mask = (1 << size) - 1;
+      if (const ScannedList& parent = lists_[list_index];
+          parent.has_sparse_mask) {
+        lane_mask = FindMarkedFineLists(
+            parent.row_mask, parent.first_position + list->first_row,
+            words + i * word_count + kFineRowsWordIndex * size, size);
+        if (lane_mask == 0) continue;
+      }
+      fine_cutoffs_.push_back(cutoff);
+      fine_.blocks[fine_.block_count++] = {words + i * word_count,
+                                           score,
+                                           bound,
+                                           list_index,
+                                           list->first_row,
+                                           list->row_width,
+                                           static_cast<uint16_t>(size),
+                                           static_cast<uint16_t>(lane_mask)};
     }
     work_.fine_code_count += list->fine_count;
   }
-  if (count > 0) ScanFineBlocks();
+  if (fine_.scanned_count < fine_.block_count) ScanFineBlocks();
   return is_complete;
 }
 

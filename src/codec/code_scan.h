@@ -24,6 +24,8 @@ struct ScannedList {
   // If not null, the row at position p is skipped unless bit p % 64 of word
   // p / 64 is set.
   const uint64_t* row_mask = nullptr;
+  // Whether most fine lists have no row in `row_mask`. No result depends on it.
+  bool has_sparse_mask = false;
 };
 
 struct CodeCandidate {

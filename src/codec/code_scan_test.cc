@@ -220,6 +220,19 @@ TEST_F(BoundTest, YieldsExactlyTheMaskedRowsUpToTheThreshold) {
   }
 }
 
+TEST_F(BoundTest, SkippingUnmarkedFineListsChangesNoBound) {
+  constexpr size_t kRowsPerMark = 97;
+  std::vector<uint64_t> mask((index_.ids.size() + 63) / 64);
+  for (size_t row = 0; row < index_.ids.size(); row += kRowsPerMark) {
+    mask[row / 64] |= uint64_t{1} << (row % 64);
+  }
+  for (ScannedList& list : index_.lists) list.row_mask = mask.data();
+  const auto expected = CollectBounds(query_, index_.lists, 10, kInfinity);
+  ASSERT_EQ(expected.size(), 1 + ((index_.ids.size() - 1) / kRowsPerMark));
+  for (ScannedList& list : index_.lists) list.has_sparse_mask = true;
+  EXPECT_EQ(CollectBounds(query_, index_.lists, 10, kInfinity), expected);
+}
+
 TEST_F(BoundTest, FallsBelowEveryDistanceAsTheMarginsWiden) {
   const auto narrow = CollectBounds(query_, index_.lists, 1, kInfinity);
   for (const auto [position, bound] :

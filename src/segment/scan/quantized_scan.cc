@@ -11,6 +11,9 @@ namespace {
 constexpr size_t kMaxRunCount = 8192;
 constexpr size_t kMaxRowCount = size_t{1} << 20;
 
+// About the rows of a fine list.
+constexpr size_t kMinSparseRowsPerMark = 32;
+
 // The cache misses of this many lists' directory entries overlap.
 constexpr size_t kListBatchSize = 32;
 
@@ -80,10 +83,14 @@ std::span<const ListId> QuantizedScan::CollectLists(
                                     ->GetListCodes(*run.entry);
       __builtin_prefetch(codes);
       runs_[lists_.size()] = run;
-      lists_.push_back({.codes = codes,
-                        .list_id = run.entry->list_id,
-                        .first_position = run.GetBegin(),
-                        .row_mask = run.row_mask});
+      lists_.push_back(
+          {.codes = codes,
+           .list_id = run.entry->list_id,
+           .first_position = run.GetBegin(),
+           .row_mask = run.row_mask,
+           .has_sparse_mask = run.row_mask != nullptr &&
+                              marked_count * kMinSparseRowsPerMark <=
+                                  run.GetEnd() - run.GetBegin()});
     }
     runs_.resize(lists_.size());
   }
