@@ -90,3 +90,29 @@ them 5%, tables 2%, centers 2%. The AVX2 row kernel is bound by its 28 vector op
 planes would save 4 of them, and cost AVX-512 one; it was not built.
 
 Encoding takes 27 to 31 µs per row at 768 dimensions and 5 to 7 at 128. Codes take 163.7 and 57.6 bytes per row.
+
+## Against Faiss
+
+Commit `8974e32`, one core of an Emerald Rapids machine at a load of 45 to 90, routing included, recall@50 from 0.950 to
+0.958. Queries per second are medians and ranges of 3 interleaved rounds. Both datasets have 500k x 768 rows, and both were
+used for tuning; no held-out dataset was measured.
+
+```sh
+options=(--lists 2048 --sivf-lists 707 --rounds 3 --instruction-sets avx2 avx512)
+scripts/compare-faiss "${options[@]}" --generator embedding --dimension 768 --rows 500000 --codecs 'sivf|PCAR384,PQ192x4fs'
+scripts/compare-faiss "${options[@]}" --dataset PATCHES --codecs 'sivf|PCAR384,PQ192x4fs|PCAR192,PQ192x4fs'
+```
+
+| Dataset | Mode | sivf | Faiss IVF-PQ | Ratio |
+|---|---|---|---|---|
+| `embedding` | AVX2, batch | 3,211 (3,063 to 3,287) | 2,334 (2,030 to 2,612) | 1.38 |
+| `embedding` | AVX2, single | 2,731 (2,625 to 3,040) | 1,103 (1,083 to 1,172) | 2.48 |
+| `embedding` | AVX-512, batch | 4,442 (3,483 to 4,958) | 2,594 (2,579 to 2,689) | 1.71 |
+| `embedding` | AVX-512, single | 3,853 (3,241 to 4,023) | 1,146 (1,026 to 1,252) | 3.36 |
+| Patches | AVX2, batch | 7,773 (7,165 to 10,319) | 5,426 (5,250 to 5,807) | 1.43 |
+| Patches | AVX2, single | 6,285 (6,147 to 6,668) | 3,963 (3,786 to 4,555) | 1.59 |
+| Patches | AVX-512, batch | 10,115 (9,567 to 12,428) | 6,239 (6,080 to 6,493) | 1.62 |
+| Patches | AVX-512, single | 8,127 (8,126 to 8,681) | 4,342 (4,094 to 4,679) | 1.87 |
+
+The target of 3 times Faiss is met in one of the eight cases. Faiss had only one list count and one or two codecs, so a full
+sweep can only lower these ratios. SymphonyQG was not run. sivf keeps 169 bytes per row resident, and Faiss 104.

@@ -54,3 +54,9 @@ Hence 1.14 for a loss of 2%, and 0.048 more per halving. The effort level sets t
 The cutoff assumes that the hits lie as near as those of stored rows. So filters, `dot`, unusual queries, small collections
 and an explicit `nprobe` have none. Deletes can move the hits outward too. The probe rule then asks for a further round, and
 that round repeats the first without the cutoff.
+
+## In a cluster
+
+Four nodes, `embedding` 400k, 100 writes per second, at the share of 0.4. Until its class was audited, a search had no
+cutoff, probed 250 lists and reached a recall of 0.987. Afterward a scan with the cutoff took 18,000 row codes, and the
+recall was 0.965 (96 queries). The 19% of the scans without one, which were further rounds and unusual queries, took 55,000 each.
