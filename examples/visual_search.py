@@ -2,6 +2,7 @@
 
 The products are Fashion-MNIST training images, and the queries are test images. The embeddings
 are saved as clip-retrieval saves them: normalized float16 .npy shards with Parquet metadata.
+live_catalog.py then changes prices, groups hits, takes down a seller and switches the model.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from fashion_mnist import IMAGE_SIZE, read_images, read_labels
 from image_encoder import ImageEncoder
+from live_catalog import change_catalog
 from numpy.typing import NDArray
 from PIL import Image, ImageDraw
 
@@ -100,6 +102,9 @@ def main() -> None:
     picture = draw_matches(client.get_collection(arguments.collection), encoder)
     picture.save(picture_path, optimize=True)
     print(f"Saved {picture_path}")
+    query = encoder.embed_images(read_images("t10k")[QUERIES[0][0]])
+    image_count = min(arguments.image_count, len(read_labels("train")))
+    change_catalog(client, arguments.collection, image_count, query, arguments.output_directory)
 
 
 if __name__ == "__main__":

@@ -450,7 +450,7 @@ def test_secure_cluster_requires_tls_and_a_sufficient_key(start_cluster):
     for key in (None, read_key + "0"):
         assert find_refusals(key) == dict.fromkeys(methods, "UNAUTHENTICATED")
     write_methods = ["CreateCollection", "DeleteCollection", "CreateSession", "Upsert", "Delete"]
-    write_methods += ["AddAttributes", "SetAlias", "DeleteAlias", "CreateAliasSession"]
+    write_methods += ["Update", "AddAttributes", "SetAlias", "DeleteAlias", "CreateAliasSession"]
     assert find_refusals(read_key) == dict.fromkeys(write_methods, "PERMISSION_DENIED")
     assert get_stream_codes(read_key) == [0, *2 * [grpc.StatusCode.PERMISSION_DENIED.value[0]]]
     assert collection.get_rows([1]) == {}

@@ -6,25 +6,24 @@ import numpy as np
 import pytest
 
 from support.attributes import MirroredCollection
-from support.client import BRUTE_FORCE, MAX_TIMEOUT_MS, encode_rows, get_hit_ids
+from support.client import MAX_TIMEOUT_MS, encode_rows, get_hit_ids
 from support.cluster import run_sivf
 from support.grpc_client import expect_error, messages, open_stub
 from support.live_catalog import (
     ADDED_FILTERS,
     ADDED_SCHEMA,
     DIMENSION,
+    EXACT,
     FILTERS,
+    MAX_ID,
+    QUERY,
     SCHEMA,
+    assert_reads_equal_model,
     generate_products,
     list_matching_ids,
-    scan_all_pages,
     select_expected_hits,
 )
 from support.workload import assert_error, run_client_command
-
-MAX_ID = 2**64 - 1
-QUERY = [6, 1, 0, -2, 3, 0, 0, 1]  # In the region of listing 0.
-EXACT = {**BRUTE_FORCE, "timeout_ms": MAX_TIMEOUT_MS}
 
 
 @pytest.fixture
@@ -33,59 +32,6 @@ def mirror(collection):
     mirror = MirroredCollection(collection)
     mirror.upsert(*generate_products([*range(0, 1200, 2), MAX_ID], seed=1))
     return mirror
-
-
-def assert_reads_equal_model(collection, mirror, filters):
-    rows = scan_all_pages(collection, 700, include_vectors=True)
-    assert rows == [
-        {"id": str(row_id), "vector": vector.tolist(), "attributes": attributes}
-        for row_id, (vector, attributes) in sorted(mirror.rows.items())
-    ]
-    assert collection.post("count")["row_count"] == len(mirror.rows)
-    assert collection.post("scan", after_id=str(MAX_ID))["rows"] == []
-    for clause in filters:
-        ids = list_matching_ids(mirror, clause)
-        assert collection.post("count", filter=clause)["row_count"] == len(ids), clause
-        expected = [{"id": str(row_id), "attributes": mirror.rows[row_id][1]} for row_id in ids]
-        # The limit of the first page is small, and that of the others divides some totals.
-        assert collection.post("scan", filter=clause, limit=3)["rows"] == expected[:3], clause
-        assert scan_all_pages(collection, max(len(ids) // 2, 1), filter=clause) == expected, clause
-        request = {"vector": QUERY, "k": 10, "filter": clause, "include_attributes": True}
-        hits = collection.post("search", **request, **EXACT)["hits"]
-        assert hits == select_expected_hits(mirror, request), clause
-    assert_search_options_equal_model(collection, mirror)
-
-
-def assert_search_options_equal_model(collection, mirror):
-    def find_row(is_eligible):
-        return min(row_id for row_id, (_, values) in mirror.rows.items() if is_eligible(values))
-
-    queries = [
-        {"vector": QUERY},
-        {"id": find_row(lambda values: values.get("listing") == 0)},
-        {"id": find_row(lambda values: "listing" not in values)},
-    ]
-    option_sets = [
-        {},
-        {"group_by": "listing", "include_attributes": ["tags"]},
-        {"group_by": "path", "filter": {"field": "path", "prefix": "men"}},
-        {"group_by": "listing", "max_distance": 90, "include_attributes": []},
-        {"max_distance": 45, "include_attributes": True},
-    ]
-    for request in (query | options | {"k": 7} for query in queries for options in option_sets):
-        for _ in range(3):
-            hits = collection.post("search", **request, **EXACT)["hits"]
-            assert hits == select_expected_hits(mirror, request), request
-            if not hits:
-                break
-            request["search_after"] = hits[-1]
-    options = {"k": 5, "group_by": "listing", "search_after": {"distance": 120, "id": 500}}
-    vectors = [QUERY, [-value for value in QUERY]]
-    results = collection.search_batch(vectors, **options, **BRUTE_FORCE)
-    assert [result["hits"] for result in results] == [
-        select_expected_hits(mirror, options | {"vector": vector}) for vector in vectors
-    ]
-    assert len({result["snapshot_version"] for result in results}) == 1
 
 
 def test_reads_equal_the_model_in_every_state_of_the_rows(shared_cluster, mirror, tmp_path):

@@ -61,6 +61,8 @@ class MockService : public Service {
               (override));
   MOCK_METHOD(Result<LogIndex>, DeleteRows,
               (std::string, std::vector<RowId>, Identity), (override));
+  MOCK_METHOD(Result<LogIndex>, EditRows, (std::string, EditRequest, Identity),
+              (override));
   MOCK_METHOD(Result<RowBatch>, GetRows, (std::string, std::vector<RowId>),
               (override));
   MOCK_METHOD(Result<std::vector<SearchResult>>, Search,

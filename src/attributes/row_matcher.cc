@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "attributes/filter.h"
+#include "attributes/patch.h"
 #include "kernels/instruction_set.h"
 
 namespace sivf {
@@ -62,12 +63,21 @@ struct RowMatcher::MaskBlock {
 };
 
 RowMatcher::RowMatcher(const proto::Filter& filter,
-                       const AttributeColumns& columns, size_t row_count)
+                       const AttributeColumns& columns, size_t row_count,
+                       const UpdatedRecords& updates)
     : root_(BindClause(filter, columns, row_count)) {
   const size_t word_count = GetMaskWordCount(row_count);
   if (root_.max_match_count * kMinRowsPerCandidate <= row_count) {
     candidates_.resize(word_count);
     do_candidates_match_ = MarkCandidates(root_);
+  }
+  if (updates.table != nullptr &&
+      (updates.name_mask & ComputeNameMask(filter)) != 0) {
+    updates_ = updates;
+    filter_ = std::make_unique<const proto::Filter>(filter);
+    root_.max_match_count =
+        std::min(row_count, root_.max_match_count + updates.row_count);
+    do_candidates_match_ = false;
   }
   if (do_candidates_match_) return;
   matches_ = std::make_unique_for_overwrite<uint64_t[]>(word_count);
@@ -238,9 +248,25 @@ void RowMatcher::EvaluateWords(size_t begin, size_t end) const {
       });
   for (size_t i = begin; i < end; ++i) {
     std::atomic_ref(matches_[i])
-        .store(matches.words[i - first], std::memory_order_relaxed);
+        .store(MatchUpdatedRows(i, matches.words[i - first]),
+               std::memory_order_relaxed);
   }
   evaluated |= required;
+}
+
+uint64_t RowMatcher::MatchUpdatedRows(size_t word_index,
+                                      uint64_t matches) const {
+  if (filter_ == nullptr) return matches;
+  for (uint64_t rows = updates_.table->GetMaskWord(word_index); rows != 0;
+       rows &= rows - 1) {
+    const int bit = std::countr_zero(rows);
+    const std::string* record =
+        updates_.FindRecord((word_index * kMaskWordRowCount) + bit);
+    if (record == nullptr) continue;
+    matches &= ~(uint64_t{1} << bit);
+    if (MatchesFilter(*filter_, *record)) matches |= uint64_t{1} << bit;
+  }
+  return matches;
 }
 
 size_t RowMatcher::MarkRows(size_t begin, size_t end, uint64_t* mask) const {

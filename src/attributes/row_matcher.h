@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "attributes/columns.h"
+#include "attributes/record_versions.h"
 
 namespace sivf {
 
@@ -17,9 +18,9 @@ namespace sivf {
 // once for all queries. Thread-safe.
 class RowMatcher {
  public:
-  // Retains `columns`, which have `row_count` rows.
+  // Retains `columns`, which have `row_count` rows. `updates` replace theirs.
   RowMatcher(const proto::Filter& filter, const AttributeColumns& columns,
-             size_t row_count);
+             size_t row_count, const UpdatedRecords& updates = {});
 
   // Returns an upper bound on the number of matching rows.
   size_t GetMaxMatchCount() const { return root_.max_match_count; }
@@ -67,8 +68,13 @@ class RowMatcher {
   bool MarkCandidates(const Clause& clause);
   // Fills the words [begin, end) of `matches_`, which are in one MaskBlock.
   void EvaluateWords(size_t begin, size_t end) const;
+  // Returns the mask word `matches` with the bits of `updates_` corrected.
+  uint64_t MatchUpdatedRows(size_t word_index, uint64_t matches) const;
 
   Clause root_;
+  // Both are set only if an update names a field of the filter.
+  UpdatedRecords updates_;
+  std::unique_ptr<const proto::Filter> filter_;
   std::vector<uint64_t> candidates_;  // Empty if every row is one.
   bool do_candidates_match_ = false;
   // Unless the candidates match: a row mask, and for each of its blocks a mask

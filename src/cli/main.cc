@@ -14,6 +14,7 @@
 #include "cli/collection_command.h"
 #include "cli/command.h"
 #include "cli/credentials_command.h"
+#include "cli/edit_command.h"
 #include "cli/etcd_command.h"
 #include "cli/generate_command.h"
 #include "cli/import_command.h"
@@ -113,6 +114,8 @@ int main(int argc, char** argv) {
   sivf::AddSearchCommand(app);
   sivf::AddCountCommand(app);
   sivf::AddScanCommand(app);
+  sivf::AddUpdateCommand(app);
+  sivf::AddDeleteCommand(app);
   sivf::AddStatusCommand(app);
   sivf::AddJobsCommand(app);
   sivf::AddReadyCommand(app);

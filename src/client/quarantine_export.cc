@@ -21,6 +21,7 @@
 #include "quarantine/data_layout.h"
 #include "quarantine/quarantine.h"
 #include "worker/files/file_store.h"
+#include "worker/segment_overlay.h"
 #include "worker/tasks/row_selection.h"
 
 namespace sivf {
@@ -271,9 +272,11 @@ class Exporter {
         [&](RowId id, LogIndex /*index*/, std::span<const float> vector,
             std::string_view attributes) { visit(id, vector, attributes); });
     for (const proto::SegmentInfo& info : snapshot.manifest->segments()) {
-      const absl::StatusOr<LiveSegment> live =
+      absl::StatusOr<LiveSegment> live =
           OpenSegment(info, snapshot.manifest->settings().dimension());
       if (live.ok()) {
+        SIVF_RETURN_IF_ERROR(
+            SegmentOverlay().ApplyEdits(snapshot.edits, snapshot.index, *live));
         SIVF_RETURN_IF_ERROR(VisitLiveRows(*live, snapshot.changes, visit));
         continue;
       }

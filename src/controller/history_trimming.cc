@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "controller/jobs.h"
+#include "controller/policy/edit_fold_policy.h"
 #include "controller/procedures/fold.h"
 #include "controller/steps/record_step.h"
 #include "controller/steps/transaction.h"
@@ -39,7 +40,9 @@ bool IsOverdue(const Snapshot& snapshot, LogIndex index) {
 // Returns the transactions that are overdue or lock an overdue segment.
 std::vector<LogIndex> FindBlockingTransactions(const Snapshot& snapshot) {
   std::vector<LogIndex> transaction_ids;
-  if (!IsOverdue(snapshot, 0)) return transaction_ids;
+  if (!IsOverdue(snapshot, 0) && !AreEditsOverdue(snapshot, 0)) {
+    return transaction_ids;
+  }
   for (const proto::Transaction& transaction :
        snapshot.manifest->transactions()) {
     LogIndex index = transaction.transaction_id();
@@ -47,7 +50,7 @@ std::vector<LogIndex> FindBlockingTransactions(const Snapshot& snapshot) {
       index =
           std::min(index, FindSegment(*snapshot.manifest, id)->base_index());
     }
-    if (IsOverdue(snapshot, index)) {
+    if (IsOverdue(snapshot, index) || AreEditsOverdue(snapshot, index)) {
       transaction_ids.push_back(transaction.transaction_id());
     }
   }
@@ -123,10 +126,14 @@ Task<absl::Status> ChangeFolder::FoldNextSegments(Term& term) {
       *snapshot.manifest,
       [&](LogIndex index) { return snapshot.changes.CountChanges(index); },
       is_live);
+  if (inputs.empty()) inputs = SelectEditFoldInputs(snapshot, is_live);
   const auto is_overdue = [&](const proto::SegmentInfo& segment) {
-    return IsOverdue(snapshot, segment.base_index());
+    return IsOverdue(snapshot, segment.base_index()) ||
+           IsEditFoldUrgent(snapshot, segment);
   };
-  if (IsOverdue(snapshot, 0) && SelectWorkers(term).ok()) {
+  // The default segment has the edit index 0.
+  if ((IsOverdue(snapshot, 0) || IsEditFoldUrgent(snapshot, {})) &&
+      SelectWorkers(term).ok()) {
     // Repair may be far off, so one live holder suffices now.
     for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
       if (is_overdue(segment) &&

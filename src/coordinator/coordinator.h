@@ -102,6 +102,8 @@ class Coordinator final : public Service {
                               std::optional<WriteIdentity> identity) override;
   Result<LogIndex> DeleteRows(std::string name, std::vector<RowId> ids,
                               std::optional<WriteIdentity> identity) override;
+  Result<LogIndex> EditRows(std::string name, EditRequest edit,
+                            std::optional<WriteIdentity> identity) override;
   Result<RowBatch> GetRows(std::string name, std::vector<RowId> ids) override;
   Result<RowCount> CountRows(std::string name,
                              std::optional<FilterExpression> filter) override;
@@ -223,11 +225,13 @@ class Coordinator final : public Service {
                                        WriteIdentity identity,
                                        MonotonicTime deadline);
 
-  // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
+  // Appends the WriteRows of `command`, whose upserted vectors are `vectors`,
+  // or which has `edit` unless that is null.
   Result<LogIndex> WriteRows(const std::string& name, proto::Command command,
                              const RequestVectors& vectors,
                              const std::optional<WriteIdentity>& identity,
-                             MonotonicTime deadline);
+                             MonotonicTime deadline,
+                             const EditRequest* edit = nullptr);
 
   // Returns OK if a call that failed with `error` on the `deleted` collection
   // has had no effect and may have been sent after the drop. Otherwise the call

@@ -7,6 +7,8 @@
 #include "base/bytes.h"
 #include "coordinator/admission/search_cost.h"
 #include "coordinator/coordinator.h"
+#include "coordinator/edit_compilation.h"
+#include "coordinator/edit_reads.h"
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
 #include "coordinator/snapshot_reads.h"
@@ -22,10 +24,16 @@ const proto::CollectionSettings& GetSettings(const Collection& collection) {
 
 // Checking and encoding more components takes over about a millisecond.
 constexpr size_t kMaxInlineValueCount = size_t{1} << 18;
+constexpr size_t kMaxInlinePatchCount = 256;
 
 absl::StatusOr<std::string> EncodeWrite(
     const proto::CollectionSettings& settings, proto::Command command,
-    const RequestVectors& vectors) {
+    const RequestVectors& vectors, const EditRequest* edit) {
+  if (edit != nullptr) {
+    SIVF_ASSIGN_OR_RETURN(*command.mutable_write_rows()->mutable_edit(),
+                          CompileEdit(settings.attributes(), *edit));
+    return SerializeMessage(command);
+  }
   SIVF_RETURN_IF_ERROR(CheckVectors(settings, vectors));
   SIVF_RETURN_IF_ERROR(NormalizeAttributes(
       settings, vectors.attribute_records, "rows[#].attributes",
@@ -80,9 +88,11 @@ uint64_t CountUpsertBytes(const RequestVectors& vectors) {
 
 // Appends the WriteRows of `command`, whose upserted vectors are `vectors`.
 Task<absl::StatusOr<LogIndex>> ProposeWrite(
-    const NodeContext& context, TailBudget& tail_budget, Collection& collection,
+    const NodeContext& context, const SearchContext& search_context,
+    TailPassQueue& tail_passes, TailBudget& tail_budget, Collection& collection,
     proto::Command& command, const RequestVectors& vectors,
-    const std::optional<WriteIdentity>& identity, MonotonicTime deadline) {
+    const EditRequest* edit, const std::optional<WriteIdentity>& identity,
+    MonotonicTime deadline) {
   if (identity.has_value()) {
     const auto session = EntryHandle::Parse(identity->session_id);
     if (!session || session->collection_id != collection.GetId()) {
@@ -91,6 +101,11 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
           collection.GetName()));
     }
     SetWriteIdentity(session->index, *identity, *command.mutable_write_rows());
+  }
+  if (edit != nullptr) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await PrepareEdit(search_context, tail_passes, collection, *edit,
+                             *command.mutable_write_rows()));
   }
   if (!vectors.values.empty()) {
     SIVF_CO_RETURN_IF_ERROR(
@@ -106,13 +121,16 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
         GetMaxChangeCount(*manifest)));
   }
   const auto encode = [&] {
-    return EncodeWrite(manifest->settings(), command, vectors);
+    return EncodeWrite(manifest->settings(), command, vectors, edit);
   };
+  const bool is_large =
+      vectors.values.size() > kMaxInlineValueCount ||
+      (edit != nullptr &&
+       (edit->filter.has_value() || edit->ids.size() > kMaxInlinePatchCount));
   SIVF_CO_ASSIGN_OR_RETURN(
       std::string payload,
-      vectors.values.size() > kMaxInlineValueCount
-          ? co_await RunOn(context.loop, context.disk_executor, encode)
-          : encode());
+      is_large ? co_await RunOn(context.loop, context.disk_executor, encode)
+               : encode());
   co_return co_await collection.GetLog().AppendWithPriority(std::move(payload),
                                                             priority, deadline);
 }
@@ -260,7 +278,7 @@ Service::Result<std::string> Coordinator::CreateSession(std::string name) {
 Service::Result<LogIndex> Coordinator::WriteRows(
     const std::string& name, proto::Command command,
     const RequestVectors& vectors, const std::optional<WriteIdentity>& identity,
-    MonotonicTime deadline) {
+    MonotonicTime deadline, const EditRequest* edit) {
   proto::AliasUse alias_use = proto::ALIAS_NONE;
   const auto propose = [&](const CollectionPointer& collection) {
     if (identity.has_value()) {
@@ -274,8 +292,9 @@ Service::Result<LogIndex> Coordinator::WriteRows(
       }
       command.set_alias_use(alias_use);
     }
-    Result<LogIndex> write = ProposeWrite(context_, tail_budget_, *collection,
-                                          command, vectors, identity, deadline);
+    Result<LogIndex> write =
+        ProposeWrite(context_, search_context_, tail_passes_, tail_budget_,
+                     *collection, command, vectors, edit, identity, deadline);
     return ConfirmRefusal(
         *collection, deadline,
         vectors.values.empty()
@@ -319,6 +338,26 @@ Service::Result<LogIndex> Coordinator::DeleteRows(
   metrics_.deletes.Record(result.status(), ids.size(), elapsed);
   metrics_.collection_latencies.Record(name, "delete", result.status(),
                                        elapsed);
+  co_return result;
+}
+
+Service::Result<LogIndex> Coordinator::EditRows(
+    std::string name, EditRequest edit, std::optional<WriteIdentity> identity) {
+  const MonotonicTime start_time = context_.loop.GetTime();
+  const bool is_delete = edit.filter.has_value() && edit.patches.empty();
+  // Until the edit is compiled, its shape determines the disk priority.
+  proto::Command command;
+  proto::RowEdit& shape = *command.mutable_write_rows()->mutable_edit();
+  if (!is_delete) shape.add_patches();
+  const RequestVectors no_vectors;
+  auto result =
+      co_await WriteRows(name, std::move(command), no_vectors, identity,
+                         start_time + kRequestTimeout, &edit);
+  const Duration elapsed = context_.loop.GetTime() - start_time;
+  (is_delete ? metrics_.deletes : metrics_.updates)
+      .Record(result.status(), edit.ids.size(), elapsed);
+  metrics_.collection_latencies.Record(name, is_delete ? "delete" : "update",
+                                       result.status(), elapsed);
   co_return result;
 }
 

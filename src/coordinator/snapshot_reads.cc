@@ -75,7 +75,8 @@ Task<absl::Status> VisitTailMatches(TailPassQueue& tail_passes,
   co_return filter.status();
 }
 
-// Yields the `limit` lowest IDs from `min_id` of the live rows that match.
+}  // namespace
+
 Task<absl::StatusOr<std::vector<RowId>>> ListRowIds(
     const SearchContext& context, TailPassQueue& tail_passes,
     const ReadScope& scope, const std::string& filter, RowId min_id,
@@ -105,8 +106,6 @@ Task<absl::StatusOr<std::vector<RowId>>> ListRowIds(
     return lowest.TakeSortedIds();
   });
 }
-
-}  // namespace
 
 Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
                                           TailPassQueue& tail_passes,

@@ -20,7 +20,13 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
                                           const std::vector<RowId>& ids,
                                           bool includes_vectors = true);
 
-// These two take a serialized proto::Filter, which is empty for all rows.
+// These three take a serialized proto::Filter, which is empty for all rows.
+
+// Yields the `limit` lowest IDs from `min_id` of the live rows that match.
+Task<absl::StatusOr<std::vector<RowId>>> ListRowIds(
+    const SearchContext& context, TailPassQueue& tail_passes,
+    const ReadScope& scope, const std::string& filter, RowId min_id,
+    uint32_t limit);
 
 Task<absl::StatusOr<RowCount>> CountSnapshotRows(const SearchContext& context,
                                                  TailPassQueue& tail_passes,

@@ -46,8 +46,10 @@ absl::StatusOr<std::string> EncodeCommand(const proto::Command& command) {
 
 DiskPriority GetDiskPriority(const proto::Command& command) {
   if (!command.has_write_rows()) return DiskPriority::kControl;
-  return command.write_rows().upsert_ids().empty() ? DiskPriority::kDeletion
-                                                   : DiskPriority::kUpsert;
+  const proto::WriteRows& write = command.write_rows();
+  return write.upsert_ids().empty() && write.edit().patches().empty()
+             ? DiskPriority::kDeletion
+             : DiskPriority::kUpsert;
 }
 
 Collection::Collection(EventLoop& loop, Executor& executor,

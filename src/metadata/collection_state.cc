@@ -31,9 +31,13 @@ constexpr size_t kTailRowOverheadBytes = 64;
 constexpr size_t kMaxRemovedRowsPerLiveRow = 3;
 constexpr size_t kMinCompactedRowCount = 16'384;
 
+// It is also compacted once its record versions exceed its rows by this size.
+constexpr size_t kMinCompactedVersionBytes = size_t{4} << 20;
+
 // Hashing more IDs, or editing more segments, is slow.
 constexpr size_t kMaxFastIdCount = 16'384;
 constexpr int kMaxFastSegmentCount = 128;
+constexpr size_t kMaxFastEditedRowCount = 4096;
 
 int CountEditedSegments(const proto::Command& command,
                         const proto::Manifest& manifest) {
@@ -146,9 +150,15 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
 bool CollectionState::IsSlowCommand(const proto::Command& command) const {
   if (command.has_write_rows()) {
     const proto::WriteRows& write = command.write_rows();
-    const size_t change_count =
-        write.upsert_ids_size() + write.delete_ids_size();
+    const size_t change_count = write.upsert_ids_size() +
+                                write.delete_ids_size() +
+                                write.stored_matches().ids_size();
+    const size_t edited_count =
+        write.edit().has_filter()
+            ? tail_->GetSnapshot(index_).GetStoredRowCount()
+            : write.edit().ids_size();
     return changes_.CountCopiedChanges(change_count) > kMaxFastIdCount ||
+           edited_count > kMaxFastEditedRowCount ||
            NeedsTailCompaction(change_count);
   }
   if (command.has_open_session() ||
@@ -167,7 +177,8 @@ Snapshot CollectionState::GetSnapshot() const {
           tail_->GetSnapshot(index_),
           changes_.GetSnapshot(),
           /*collection_id=*/0,
-          first_write_index_};
+          first_write_index_,
+          edits_.GetSnapshot()};
 }
 
 absl::Status CollectionState::WriteRows(const proto::Command& command) {
@@ -181,6 +192,17 @@ absl::Status CollectionState::WriteRows(const proto::Command& command) {
     SIVF_RETURN_IF_ERROR(sessions_.CheckAliasUse(
         write.session_id(), write.sequence_number(), command.alias_use()));
   }
+  SIVF_RETURN_IF_ERROR(write.has_edit() ? EditRows(write)
+                                        : UpsertAndDeleteRows(write));
+  if (write.session_id() != 0) {
+    sessions_.MarkApplied(write.session_id(), write.sequence_number(), index_,
+                          GetStateLimits(*manifest_), write.nonce());
+  }
+  return absl::OkStatus();
+}
+
+absl::Status CollectionState::UpsertAndDeleteRows(
+    const proto::WriteRows& write) {
   const MatrixView vectors{ViewBytesAs<float>(write.upsert_vectors()),
                            manifest_->settings().dimension()};
   SIVF_RETURN_IF_ERROR(ValidateRows(write, vectors));
@@ -200,10 +222,6 @@ absl::Status CollectionState::WriteRows(const proto::Command& command) {
   for (const RowId id : write.delete_ids()) {
     tail_->RemoveRow(id, index_, index_);
     if (is_history_needed) changes_.RecordChange(id, index_);
-  }
-  if (write.session_id() != 0) {
-    sessions_.MarkApplied(write.session_id(), write.sequence_number(), index_,
-                          GetStateLimits(*manifest_), write.nonce());
   }
   CompactTail();
   return absl::OkStatus();
@@ -364,6 +382,7 @@ void CollectionState::SetManifest(
   manifest_ = std::move(manifest);
   retention_ = HistoryRetention(manifest_);
   changes_.DropChanges(retention_.GetMinIndex());
+  edits_.DropEdits(retention_.GetMinEditIndex());
 }
 
 size_t CollectionState::GetMaxTailRowCount(size_t attribute_bytes) const {
@@ -375,6 +394,11 @@ size_t CollectionState::GetMaxTailRowCount(size_t attribute_bytes) const {
 
 bool CollectionState::NeedsTailCompaction(size_t change_count) const {
   const TailSnapshot rows = tail_->GetSnapshot(index_);
+  if (tail_->GetVersionByteCount() > compacted_version_bytes_ +
+                                         rows.GetStoredByteCount() +
+                                         kMinCompactedVersionBytes) {
+    return true;
+  }
   const size_t live_count =
       rows.GetRowCount() - std::min(change_count, rows.GetRowCount());
   const size_t removed_count = rows.GetStoredRowCount() - live_count;
@@ -391,13 +415,17 @@ bool CollectionState::NeedsTailCompaction(size_t change_count) const {
 
 void CollectionState::CompactTail() {
   if (!NeedsTailCompaction(0)) return;
-  const TailSnapshot rows = tail_->GetSnapshot(index_);
+  const Snapshot snapshot = GetSnapshot();
   tail_ = CreateTail();
-  rows.VisitRowsWithAttributes([this](RowId id, LogIndex index,
-                                      std::span<const float> row,
-                                      std::string_view attribute_record) {
-    tail_->UpsertRow(id, row, index, attribute_record);
-  });
+  auto updated_rows = VisitTailVersions(
+      snapshot, [this](RowId id, LogIndex index, std::span<const float> row,
+                       std::string_view attribute_record) {
+        tail_->UpsertRow(id, row, index, attribute_record);
+      });
+  for (auto& [id, record] : updated_rows) {
+    tail_->SetAttributeRecord(id, std::move(record), index_);
+  }
+  compacted_version_bytes_ = tail_->GetVersionByteCount();
 }
 
 std::unique_ptr<Tail> CollectionState::CreateTail() const {
@@ -426,15 +454,23 @@ CollectionState::CheckpointSerializer CollectionState::CaptureCheckpoint()
     checkpoint.mutable_tail_vectors()->reserve(
         snapshot.tail.GetRowCount() *
         snapshot.manifest->settings().dimension() * sizeof(float));
-    snapshot.tail.VisitRowsWithAttributes(
-        [&](RowId id, LogIndex index, std::span<const float> row,
-            std::string_view attribute_record) {
+    const auto updated_rows = VisitTailVersions(
+        snapshot, [&](RowId id, LogIndex index, std::span<const float> row,
+                      std::string_view attribute_record) {
           SetAttributeRecord(*checkpoint.mutable_tail_attribute_records(),
                              checkpoint.tail_ids_size(), attribute_record);
           checkpoint.add_tail_ids(id);
           checkpoint.add_tail_indexes(index);
           checkpoint.mutable_tail_vectors()->append(ViewAsBytes(row));
         });
+    for (const auto& [id, record] : updated_rows) {
+      checkpoint.add_updated_tail_ids(id);
+      checkpoint.add_updated_tail_records(record);
+    }
+    for (const LoggedEdit& logged : snapshot.edits.GetEditsAfter(0)) {
+      *checkpoint.add_edits() = *logged.edit;
+      checkpoint.add_edit_indexes(logged.index);
+    }
     return SerializeMessage(std::exchange(checkpoint, {}));
   };
 }
@@ -477,6 +513,7 @@ CollectionState::RestoreCheckpoint(LogIndex index, const std::string& bytes) {
         checkpoint.tail_indexes(i),
         GetAttributeRecord(checkpoint.tail_attribute_records(), i));
   }
+  SIVF_RETURN_IF_ERROR(state->RestoreEdits(checkpoint));
   return state;
 }
 

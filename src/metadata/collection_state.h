@@ -4,6 +4,8 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <utility>
+#include <vector>
 
 #include "base/status.h"
 #include "metadata/change_history.h"
@@ -64,6 +66,33 @@ class CollectionState {
   // changes. Otherwise fails the imports that alone would leave none.
   absl::Status ReserveHistory(size_t change_count);
 
+  // The next six are in collection_state_edits.cc.
+  absl::Status EditRows(const proto::WriteRows& write);
+
+  // A delete by filter also removes the imported rows whose stored row matches.
+  // Returns those IDs, or ResourceExhausted unless `write` proves them.
+  absl::StatusOr<std::vector<RowId>> FindSupersededIds(
+      const proto::WriteRows& write) const;
+
+  // Returns ResourceExhausted if the unfolded edits leave no room for `edit`.
+  absl::Status CheckEditHistory(const proto::RowEdit& edit) const;
+
+  // Fails the imports that alone would leave none.
+  void FailImportsAtEditLimit(const proto::RowEdit& edit);
+
+  // Calls `visit` for the live tail rows with their records as of the
+  // transaction that locks the tail, which a flush reads, or else the latest.
+  // Returns the latest records that differ.
+  static std::vector<std::pair<RowId, std::string>> VisitTailVersions(
+      const Snapshot& snapshot,
+      absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
+                             std::string_view)>
+          visit);
+
+  absl::Status RestoreEdits(const proto::Checkpoint& checkpoint);
+
+  absl::Status UpsertAndDeleteRows(const proto::WriteRows& write);
+
   // Applies a command other than WriteRows, OpenSession and CommitTransactions
   // to `contents`.
   absl::Status EditManifest(const proto::Command& command,
@@ -97,7 +126,9 @@ class CollectionState {
   uint64_t max_removed_tail_bytes_ = UINT64_MAX;
   std::unique_ptr<Tail> tail_;
   ChangeHistory changes_;
-  HistoryRetention retention_;  // Of `manifest_`.
+  EditHistory edits_;
+  size_t compacted_version_bytes_ = 0;  // Those that CompactTail had to keep.
+  HistoryRetention retention_;          // Of `manifest_`.
   SessionTable sessions_;
 };
 

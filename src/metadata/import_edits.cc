@@ -226,7 +226,13 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
     job.set_has_started_restoring(!manifest.is_restoring());
     manifest.set_is_restoring(true);
   }
-  if (record.has_value()) *job.mutable_import_record() = *std::move(record);
+  if (record.has_value()) {
+    *job.mutable_import_record() = *std::move(record);
+  } else if (job.has_import_record() && job.state_version() != 0) {
+    // A collection without a model has no segment.
+    job.mutable_import_record()->set_has_only_later_rows(
+        tail_row_count == 0 && manifest.current_fingerprint().empty());
+  }
   return absl::OkStatus();
 }
 
@@ -262,6 +268,11 @@ absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
     return absl::OkStatus();
   }
   FailExclusiveImports(*job, index, manifest);
+  for (proto::Job& other : *manifest.mutable_jobs()) {
+    if (!other.has_import_record()) continue;
+    other.mutable_import_record()->clear_has_only_later_rows();
+    other.mutable_import_record()->set_publication_index(index);
+  }
   if (!HasUnpublishedRestore(manifest)) manifest.set_is_restoring(false);
   for (const LogIndex job_id : ListEarlierImports(manifest, command.job_id())) {
     const auto extension = std::ranges::find(
@@ -281,6 +292,22 @@ absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
     }
   }
   return absl::OkStatus();
+}
+
+bool MayImportReplaceStoredRows(const proto::Job& job) {
+  return job.has_import_record() && !job.import_record().has_only_later_rows();
+}
+
+void FailImportsBeforeEdits(const EditSnapshot& edits, const EditLoad& max_load,
+                            LogIndex index, proto::Manifest& manifest) {
+  for (const LogIndex job_id : ListEarlierImports(manifest, index)) {
+    const EditLoad load =
+        edits.GetLoadAfter(GetRankIndex(*FindJob(manifest, job_id)));
+    if (!load.Exceeds(max_load)) continue;
+    FailImport(job_id,
+               "the history has no room for more updates or writes by filter",
+               index, manifest);
+  }
 }
 
 void FailUnspilledImports(const ChangeSnapshot& changes, LogIndex index,

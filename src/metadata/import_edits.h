@@ -14,6 +14,7 @@
 #include "base/status.h"
 #include "base/types.h"
 #include "metadata/change_history.h"
+#include "metadata/edit_history.h"
 #include "sivf/command.pb.h"
 
 namespace sivf {
@@ -68,5 +69,13 @@ absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
 // Fails the imports with at least `max_change_count` unspilled changes.
 void FailUnspilledImports(const ChangeSnapshot& changes, LogIndex index,
                           proto::Manifest& manifest);
+
+// Returns whether `job` is an unpublished import that may have the ID of a row
+// which was stored before its creation.
+bool MayImportReplaceStoredRows(const proto::Job& job);
+
+// Fails the imports after whose creation `edits` exceed `max_load`.
+void FailImportsBeforeEdits(const EditSnapshot& edits, const EditLoad& max_load,
+                            LogIndex index, proto::Manifest& manifest);
 
 }  // namespace sivf

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/status.h"
+#include "metadata/edit_history.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -69,6 +70,7 @@ void SegmentTotals::Add(const proto::SegmentInfo& segment) {
   row_count += segment.row_count();
   deleted_row_count += segment.deleted_row_count();
   min_base_index = std::min(min_base_index, segment.base_index());
+  min_edit_index = std::min(min_edit_index, GetEditIndex(segment));
   AddFingerprint(segment.fingerprint(), fingerprints);
 }
 
@@ -76,6 +78,7 @@ void SegmentTotals::Add(const SegmentTotals& other) {
   row_count += other.row_count;
   deleted_row_count += other.deleted_row_count;
   min_base_index = std::min(min_base_index, other.min_base_index);
+  min_edit_index = std::min(min_edit_index, other.min_edit_index);
   for (const std::string_view fingerprint : other.fingerprints) {
     AddFingerprint(fingerprint, fingerprints);
   }

@@ -24,6 +24,7 @@ struct SegmentTotals {
   uint64_t row_count = 0;  // Including deleted rows.
   uint64_t deleted_row_count = 0;
   LogIndex min_base_index = UINT64_MAX;
+  LogIndex min_edit_index = UINT64_MAX;
   // Distinct and unordered. They point into the segments.
   std::vector<std::string_view> fingerprints;
 };

@@ -4,6 +4,7 @@
 
 #include "base/types.h"
 #include "metadata/change_history.h"
+#include "metadata/edit_history.h"
 #include "sivf/manifest.pb.h"
 #include "tail/tail.h"
 
@@ -23,6 +24,9 @@ struct Snapshot {
   // No upsert or delete precedes this index. It is 0 after the checkpoint of an
   // older release, so nodes may differ and no command may depend on it.
   LogIndex first_write_index = 0;
+  // Complete after the edit index of each segment, after each open transaction,
+  // and after the rank of each import. The tail has applied them.
+  EditSnapshot edits;
 };
 
 }  // namespace sivf

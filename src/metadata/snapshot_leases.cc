@@ -16,7 +16,8 @@ uint64_t EstimateUnsharedBytes(const Snapshot& snapshot,
   return (snapshot.tail.CountUnsharedRows(later.tail) *
           snapshot.manifest->settings().dimension() * sizeof(float)) +
          (may_have_own_changes
-              ? snapshot.changes.CountChanges(0) * kBytesPerChange
+              ? (snapshot.changes.CountChanges(0) * kBytesPerChange) +
+                    snapshot.edits.GetLoadAfter(0).byte_count
               : 0);
 }
 

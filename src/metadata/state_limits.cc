@@ -1,5 +1,6 @@
 #include "metadata/state_limits.h"
 
+#include "metadata/import_edits.h"
 #include "metadata/job_edits.h"
 #include "metadata/session_table.h"
 
@@ -8,6 +9,9 @@ namespace {
 
 constexpr uint64_t kMebibyte = uint64_t{1} << 20;
 constexpr uint64_t kUnlimited = UINT64_MAX;
+
+// The edit history may have this many bytes per unit of `max_change_count`.
+constexpr uint64_t kEditBytesPerChange = 4;
 
 proto::StateLimits MakeInitialLimits() {
   proto::StateLimits limits;
@@ -81,6 +85,10 @@ uint64_t GetMaxChangeCount(const proto::Manifest& manifest) {
       .max_change_count();
 }
 
+uint64_t GetMaxEditBytes(const proto::Manifest& manifest) {
+  return GetMaxChangeCount(manifest) * kEditBytesPerChange;
+}
+
 absl::Status CheckUnfoldedChangeCount(uint64_t unfolded_count,
                                       uint64_t max_count) {
   if (unfolded_count < max_count) return absl::OkStatus();
@@ -103,8 +111,9 @@ uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits) {
       limits.max_manifest_bytes() +
       (job_count * (limits.max_job_text_bytes() + kScalarBytes));
   const uint64_t history_bytes =
-      (limits.max_change_count() + limits.max_changes_per_write()) *
-      (sizeof(RowId) + kMaxVarintBytes);
+      ((limits.max_change_count() + limits.max_changes_per_write()) *
+       (sizeof(RowId) + kMaxVarintBytes)) +
+      (limits.max_change_count() * kEditBytesPerChange);
   const uint64_t session_bytes =
       (limits.max_session_count() * kScalarBytes) +
       (SessionTable::kMaxWriteDigestCount * sizeof(uint64_t)) +
@@ -132,14 +141,19 @@ absl::Status CheckManifestSize(const proto::Command& command,
 }
 
 HistoryRetention::HistoryRetention(
-    const std::shared_ptr<const proto::Manifest>& manifest)
-    : segment_index(GetSegmentTotals(manifest).min_base_index) {
+    const std::shared_ptr<const proto::Manifest>& manifest) {
+  const SegmentTotals totals = GetSegmentTotals(manifest);
+  segment_index = totals.min_base_index;
+  segment_edit_index = totals.min_edit_index;
   for (const proto::Transaction& transaction : manifest->transactions()) {
     segment_index = std::min(segment_index, transaction.transaction_id());
+    segment_edit_index =
+        std::min(segment_edit_index, transaction.transaction_id());
   }
   for (const proto::Job& job : manifest->jobs()) {
     if (!job.has_import_record()) continue;
     import_index = std::min(import_index, job.import_record().spilled_index());
+    import_edit_index = std::min(import_edit_index, GetRankIndex(job));
   }
 }
 

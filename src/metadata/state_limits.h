@@ -28,6 +28,18 @@ uint64_t GetMaxChangeCount(const proto::Manifest& manifest);
 absl::Status CheckUnfoldedChangeCount(uint64_t unfolded_count,
                                       uint64_t max_count);
 
+// Limit EditLoad::filter_weight of the edits that are not folded into segments,
+// and of those that follow the creation of an open import.
+inline constexpr uint64_t kMaxFilterWeight = 64;
+inline constexpr uint64_t kMaxImportFilterWeight = 1024;
+
+// A coordinator lists at most this many IDs in WriteRows.stored_matches.
+inline constexpr uint32_t kMaxStoredMatchCount = 100'000;
+
+// Returns the limit on EditLoad::byte_count of the edit history, which only a
+// single edit may exceed.
+uint64_t GetMaxEditBytes(const proto::Manifest& manifest);
+
 // Returns an upper bound on the checkpoint of a state within `limits`.
 uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits);
 
@@ -47,9 +59,15 @@ struct HistoryRetention {
       const std::shared_ptr<const proto::Manifest>& manifest);
 
   LogIndex GetMinIndex() const { return std::min(segment_index, import_index); }
+  LogIndex GetMinEditIndex() const {
+    return std::min(segment_edit_index, import_edit_index);
+  }
 
   LogIndex segment_index = kUnneeded;  // For segments and open transactions.
   LogIndex import_index = kUnneeded;   // For the records of imports.
+  // The same for the edit history.
+  LogIndex segment_edit_index = kUnneeded;
+  LogIndex import_edit_index = kUnneeded;
 };
 
 // Returns the number of changes that `max_change_count` limits.

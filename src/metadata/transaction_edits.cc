@@ -95,6 +95,7 @@ absl::Status UpdateSegments(const proto::CommitTransactions& command,
     const proto::SegmentInfo& update = *latest_update;
     if (update.base_index() != segment.base_index()) {
       SIVF_RETURN_IF_ERROR(CheckBaseIndex(locks, update.base_index()));
+      segment.clear_edit_index();
     }
     segment.set_base_index(update.base_index());
     *segment.mutable_node_ids() = update.node_ids();

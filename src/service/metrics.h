@@ -108,6 +108,7 @@ struct CoordinatorMetrics {
   RequestMetrics searches;
   RequestMetrics upserts;
   RequestMetrics deletes;
+  RequestMetrics updates;
   RequestMetrics gets;
   CollectionLatencies collection_latencies;
   SearchStageMetrics stages;

@@ -49,6 +49,13 @@ struct RequestVectors {
   std::vector<std::string> attribute_records;
 };
 
+// An update, or a delete by filter. See proto::RowEdit.
+struct EditRequest {
+  std::vector<RowId> ids;
+  std::optional<FilterExpression> filter;
+  std::vector<std::string> patches;  // Not yet checked against the schema.
+};
+
 struct SearchOptions {
   friend auto operator<=>(const SearchOptions&, const SearchOptions&) = default;
 
@@ -428,6 +435,8 @@ class Service {
   virtual Result<LogIndex> DeleteRows(
       std::string name, std::vector<RowId> ids,
       std::optional<WriteIdentity> identity) = 0;
+  virtual Result<LogIndex> EditRows(std::string name, EditRequest edit,
+                                    std::optional<WriteIdentity> identity) = 0;
 
   // Yields the rows that exist, in the order of `ids`.
   virtual Result<RowBatch> GetRows(std::string name,

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "attributes/filter.h"
+#include "attributes/patch.h"
 #include "tail/tail_chunk.h"
 #include "tail/tail_projector.h"
 #include "tail/tail_scan.h"
@@ -90,12 +91,20 @@ void TailSnapshot::VisitRowsWithAttributes(
     absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
                            std::string_view)>
         visit) const {
+  VisitRowsWithAttributesAt(index_, visit);
+}
+
+void TailSnapshot::VisitRowsWithAttributesAt(
+    LogIndex index,
+    absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
+                           std::string_view)>
+        visit) const {
   VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
     for (size_t i = begin; i < end; ++i) {
       const TailRow& row = chunk.GetRow(i);
       if (!row.IsLiveAt(index_)) continue;
       visit(row.id, row.insert_index, chunk.GetVectors(end).GetRow(i),
-            chunk.GetAttributeRecord(i));
+            chunk.GetAttributeRecord(i, std::min(index, index_)));
     }
   });
 }
@@ -122,7 +131,7 @@ size_t TailSnapshot::EstimateRowsPerMatch(const proto::Filter& filter) const {
     const auto [chunk, row_index] =
         LocateRow(count * kPrimeStride % stored_row_count_);
     if (!chunk->GetRow(row_index).IsLiveAt(index_) ||
-        !MatchesFilter(filter, chunk->GetAttributeRecord(row_index))) {
+        !MatchesFilter(filter, chunk->GetAttributeRecord(row_index, index_))) {
       continue;
     }
     if (++match_count == kMinMatchCount) return count / kMinMatchCount;
@@ -241,6 +250,31 @@ void Tail::RemoveRow(RowId id, LogIndex max_insert_index, LogIndex index) {
   UncountAttributes(id);
 }
 
+void Tail::PatchRow(RowId id, std::string_view patch, LogIndex index) {
+  const auto entry = live_rows_.find(id);
+  if (entry == live_rows_.end()) return;
+  const TailRow* const row = entry->second;
+  const auto chunk =
+      std::ranges::find_if(*contents_.chunks_, [row](const auto& candidate) {
+        const TailRow* const first = &candidate->GetRow(0);
+        return std::less_equal()(first, row) &&
+               std::less()(row, first + candidate->GetCapacity());
+      });
+  std::optional<std::string> record = ApplyPatch(
+      (*chunk)->GetAttributeRecord(row - &(*chunk)->GetRow(0), index), patch);
+  if (record.has_value()) SetAttributeRecord(id, *std::move(record), index);
+}
+
+void Tail::SetAttributeRecord(RowId id, std::string record, LogIndex index) {
+  const auto entry = live_rows_.find(id);
+  if (entry == live_rows_.end()) return;
+  UncountAttributes(id);
+  attribute_byte_counts_[id] = record.size();
+  attribute_byte_count_ += record.size();
+  version_byte_count_ += RecordVersions::kOverheadBytes + record.size();
+  entry->second->updated_records.AddVersion(index, std::move(record));
+}
+
 void Tail::DropRows(LogIndex max_insert_index) {
   size_t dropped_row_count = 0;
   size_t first_chunk_begin = 0;
@@ -255,8 +289,8 @@ void Tail::DropRows(LogIndex max_insert_index) {
         UncountAttributes(row.id);
       }
       ++dropped_row_count;
-      contents_.stored_byte_count_ -=
-          EstimateRowBytes(dimension_, chunk.GetAttributeRecord(begin));
+      contents_.stored_byte_count_ -= EstimateRowBytes(
+          dimension_, chunk.GetAttributeRecord(begin, /*log_index=*/0));
     }
     if (kept_chunks.empty()) first_chunk_begin = begin;
     if (begin < end) kept_chunks.push_back((*contents_.chunks_)[chunk_index]);

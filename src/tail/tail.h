@@ -54,6 +54,14 @@ class TailSnapshot {
                              std::string_view)>
           visit) const;
 
+  // The same, with each row's record as of `index` instead. It is exact for the
+  // index of a snapshot, unless the rows were copied to a new Tail since.
+  void VisitRowsWithAttributesAt(
+      LogIndex index,
+      absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
+                             std::string_view)>
+          visit) const;
+
   // Returns about how many stored rows there are per live row that matches
   // `filter`, or 0 if a sample of 64 rows has too few matches.
   size_t EstimateRowsPerMatch(const proto::Filter& filter) const;
@@ -126,6 +134,12 @@ class Tail {
   // `max_insert_index`.
   void RemoveRow(RowId id, LogIndex max_insert_index, LogIndex index);
 
+  // Applies `patch` to the live row of `id`, if any. Its insert index stays.
+  void PatchRow(RowId id, std::string_view patch, LogIndex index);
+
+  // Replaces the attributes of the live row of `id`, if any.
+  void SetAttributeRecord(RowId id, std::string record, LogIndex index);
+
   // Releases all rows inserted at or before `max_insert_index`. Snapshots taken
   // earlier keep them.
   void DropRows(LogIndex max_insert_index);
@@ -137,6 +151,9 @@ class Tail {
   // Returns the size of the live rows' attribute records.
   size_t GetAttributeByteCount() const { return attribute_byte_count_; }
 
+  // Returns the memory of all record versions so far, dropped ones included.
+  size_t GetVersionByteCount() const { return version_byte_count_; }
+
  private:
   void AppendChunk();
   void UncountAttributes(RowId id);
@@ -147,6 +164,7 @@ class Tail {
   // The record size of each live row that has attributes, and their sum.
   absl::flat_hash_map<RowId, size_t> attribute_byte_counts_;
   size_t attribute_byte_count_ = 0;
+  size_t version_byte_count_ = 0;
 };
 
 }  // namespace sivf

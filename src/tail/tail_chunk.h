@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "attributes/record_versions.h"
 #include "base/types.h"
 #include "kernels/matrix.h"
 #include "kernels/projected_screen.h"
@@ -35,6 +36,7 @@ struct TailRow {
   RowId id = 0;
   LogIndex insert_index = 0;
   std::atomic<LogIndex> removal_index = kNeverRemoved;
+  RecordVersions updated_records;
 };
 
 // Append-only rows of fixed capacity. One thread appends, while any thread may
@@ -69,7 +71,11 @@ class TailChunk {
     attribute_records_[row_count_ - 1] = record;
   }
 
-  std::string_view GetAttributeRecord(size_t index) const {
+  std::string_view GetAttributeRecord(size_t index, LogIndex log_index) const {
+    if (const std::string* updated =
+            rows_[index].updated_records.FindRecord(log_index)) {
+      return *updated;
+    }
     return has_attributes_ ? attribute_records_[index] : std::string_view();
   }
 

@@ -30,8 +30,8 @@ std::optional<RowId> ResolveRow(const ChunkRange& range, size_t row_index,
   const TailRow& row = range.chunk->GetRow(row_index);
   if (row_index < range.begin || !row.IsLiveAt(options.index) ||
       (options.filter != nullptr &&
-       !MatchesFilter(*options.filter,
-                      range.chunk->GetAttributeRecord(row_index)))) {
+       !MatchesFilter(*options.filter, range.chunk->GetAttributeRecord(
+                                           row_index, options.index)))) {
     return std::nullopt;
   }
   return row.id;

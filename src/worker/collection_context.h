@@ -10,6 +10,7 @@
 #include "worker/files/file_transfer.h"
 #include "worker/files/row_run.h"
 #include "worker/read/load_counter.h"
+#include "worker/segment_overlay.h"
 
 namespace sivf {
 
@@ -51,6 +52,7 @@ struct CollectionContext : std::enable_shared_from_this<CollectionContext> {
   FileStore store;
   FileTransfer transfer;
   FileCache cache;
+  OverlayCache overlays;
   std::map<uint64_t, std::shared_ptr<RowRun>> runs;  // By run ID.
   LoadCounter load_counter{node.loop.GetTime()};
   LogIndex required_index = 0;  // The highest `min_index` of any task.

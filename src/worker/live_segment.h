@@ -25,6 +25,20 @@ struct LiveSegment {
     return info->min_row_id() <= id && id <= info->max_row_id();
   }
 
+  const AttributeColumns& GetColumns() const {
+    const AttributeColumns* folded = bitmap ? bitmap->GetAttributes() : nullptr;
+    return folded != nullptr ? *folded : segment->GetAttributes();
+  }
+
+  std::string GetRecord(RowPosition position) const {
+    const std::string* updated = updates.FindRecord(position);
+    return updated != nullptr ? *updated : GetColumns().GetRecord(position);
+  }
+
+  RowMatcher CreateMatcher(const proto::Filter& filter) const {
+    return {filter, GetColumns(), segment->GetRowCount(), updates};
+  }
+
   // Returns the rows that are not live. This and the next return DataLoss if
   // the IDs of the segment are corrupt.
   absl::StatusOr<DeleteBitmap> FindDeadRows(
@@ -39,6 +53,8 @@ struct LiveSegment {
   std::shared_ptr<const Segment> segment;
   std::shared_ptr<const DeleteBitmap> bitmap;  // Null if `info` names none.
   std::shared_ptr<const RowMatcher> matcher;   // Set only for a filtered scan.
+  // SegmentOverlay::ApplyEdits sets these, and may add to `bitmap`.
+  UpdatedRecords updates;
 };
 
 }  // namespace sivf

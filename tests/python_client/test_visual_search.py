@@ -22,7 +22,7 @@ class ProjectionEncoder:
 
 
 def test_picture_shows_the_nearest_images_of_each_category(
-    shared_cluster, name, tmp_path, monkeypatch
+    shared_cluster, client, name, tmp_path, monkeypatch, request
 ):
     monkeypatch.syspath_prepend(EXAMPLE_DIRECTORY)
     encoder_module = SimpleNamespace(ImageEncoder=ProjectionEncoder)
@@ -32,6 +32,16 @@ def test_picture_shows_the_nearest_images_of_each_category(
     example = SimpleNamespace(
         **runpy.run_path(str(EXAMPLE_DIRECTORY / "visual_search.py"), run_name="__main__")
     )
+    request.addfinalizer(lambda: client.drop_collection(f"{name}-v2"))
+    request.addfinalizer(lambda: client.delete_alias(f"{name}-live"))
+
+    old, new = (
+        client.get_collection(key).scan(limit=IMAGE_COUNT) for key in (name, f"{name}-live")
+    )
+    assert (new.ids.tolist(), new.attributes) == (old.ids.tolist(), old.attributes)
+    assert len({row["seller"] for row in new.attributes}) == 9
+    assert {row["price"] for row in new.attributes if row["category"] == "sandal"} == {9.99}
+    assert client.get_alias(f"{name}-live") == f"{name}-v2"
 
     picture = Image.open(tmp_path / "matches.png")
     images = example.read_images("train")[:IMAGE_COUNT]

@@ -103,6 +103,23 @@ class MirroredCollection:
         for row_id in ids:
             self.rows.pop(row_id, None)
 
+    def update(self, patches: Sequence[tuple[int, Json]]) -> None:
+        self._write(
+            "update", rows=[{"id": str(id_), "attributes": patch} for id_, patch in patches]
+        )
+        for row_id, patch in patches:
+            self._expect_patch(row_id, patch)
+
+    def update_by_filter(self, clause: Json, patch: Json) -> None:
+        self._write("update", filter=clause, attributes=patch)
+        for row_id in self.select_matches(clause).rows:
+            self._expect_patch(row_id, patch)
+
+    def delete_by_filter(self, clause: Json) -> None:
+        self._write("delete", filter=clause)
+        for row_id in self.select_matches(clause).rows:
+            del self.rows[row_id]
+
     def select_matches(self, clause: Json) -> Oracle:
         oracle = Oracle(self.metric)
         oracle.rows = {
@@ -111,6 +128,15 @@ class MirroredCollection:
             if matches_filter(clause, attributes)
         }
         return oracle
+
+    def _write(self, action: str, **fields: object) -> None:
+        self.collection.post(action, **fields, **self.collection.create_write_identity())
+
+    def _expect_patch(self, row_id: int, patch: Json) -> None:
+        if row_id in self.rows:
+            vector, values = self.rows[row_id]
+            merged = (values | patch).items()
+            self.rows[row_id] = vector, {name: value for name, value in merged if value is not None}
 
     def _expect_rows(
         self, ids: Sequence[int], vectors: np.ndarray, attributes: Sequence[Json]

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "api/request_validation.h"
+#include "attributes/patch.h"
 #include "base/quoted_text.h"
 #include "metadata/manifest.h"
 #include "metadata/transaction_edits.h"
@@ -78,7 +79,16 @@ absl::StatusOr<AttributeValue> DecodeValue(const v1::Value& value) {
   }
 }
 
-absl::Status AppendAttributes(const v1::Row& row, size_t row_index,
+// Returns the path of a field of a row, or of the request without `row_index`.
+std::string FormatFieldPath(std::optional<size_t> row_index,
+                            std::string_view field, std::string_view name) {
+  return absl::StrFormat(
+      "%s%s[%s]",
+      row_index.has_value() ? absl::StrFormat("rows[%d].", *row_index) : "",
+      field, QuoteText(name));
+}
+
+absl::Status AppendAttributes(const auto& row, std::optional<size_t> row_index,
                               std::string& record) {
   for (const auto& [name, message] : row.attributes()) {
     const absl::StatusOr<AttributeValue> value = DecodeValue(message);
@@ -86,10 +96,21 @@ absl::Status AppendAttributes(const v1::Row& row, size_t row_index,
                                     ? AppendAttributeValue(name, *value, record)
                                     : value.status();
     if (status.ok()) continue;
-    return AddSubject(status, absl::StrFormat("rows[%d].attributes[%s]",
-                                              row_index, QuoteText(name)));
+    return AddSubject(status, FormatFieldPath(row_index, "attributes", name));
   }
   return absl::OkStatus();
+}
+
+absl::Status AppendPatch(const auto& update, std::optional<size_t> row_index,
+                         std::vector<std::string>& patches) {
+  std::string& patch = patches.emplace_back();
+  for (const std::string& name : update.removed_attributes()) {
+    const absl::Status status = AppendAttributeRemoval(name, patch);
+    if (status.ok()) continue;
+    return AddSubject(status,
+                      FormatFieldPath(row_index, "removed_attributes", name));
+  }
+  return AppendAttributes(update, row_index, patch);
 }
 
 // Returns a request that has only the identity of the write `message`.
@@ -310,6 +331,33 @@ absl::StatusOr<WriteRequest> DecodeMessage(const v1::UpsertRequest& message) {
 absl::StatusOr<WriteRequest> DecodeMessage(const v1::DeleteRequest& message) {
   SIVF_ASSIGN_OR_RETURN(WriteRequest request, DecodeIdentity(message));
   request.ids.assign(message.ids().begin(), message.ids().end());
+  if (!message.has_filter()) return request;
+  if (!request.ids.empty()) {
+    return absl::InvalidArgumentError(
+        "the request has ids and filter, expected only one");
+  }
+  SIVF_ASSIGN_OR_RETURN(request.edit.emplace().filter, DecodeFilter(message));
+  return request;
+}
+
+absl::StatusOr<WriteRequest> DecodeMessage(const v1::UpdateRequest& message) {
+  SIVF_ASSIGN_OR_RETURN(WriteRequest request, DecodeIdentity(message));
+  const bool has_attributes =
+      !message.attributes().empty() || !message.removed_attributes().empty();
+  if (message.has_filter() ? !message.rows().empty() : has_attributes) {
+    return absl::InvalidArgumentError(
+        "the request has another combination of fields, expected either rows, "
+        "or filter with attributes and removed_attributes");
+  }
+  EditRequest& edit = request.edit.emplace();
+  SIVF_ASSIGN_OR_RETURN(edit.filter, DecodeFilter(message));
+  if (message.has_filter()) {
+    SIVF_RETURN_IF_ERROR(AppendPatch(message, std::nullopt, edit.patches));
+  }
+  for (const v1::RowUpdate& row : message.rows()) {
+    SIVF_RETURN_IF_ERROR(AppendPatch(row, edit.ids.size(), edit.patches));
+    edit.ids.push_back(row.id());
+  }
   return request;
 }
 

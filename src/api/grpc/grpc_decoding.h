@@ -15,6 +15,7 @@ absl::StatusOr<proto::CollectionSettings> DecodeMessage(
 
 absl::StatusOr<WriteRequest> DecodeMessage(const v1::UpsertRequest& message);
 absl::StatusOr<WriteRequest> DecodeMessage(const v1::DeleteRequest& message);
+absl::StatusOr<WriteRequest> DecodeMessage(const v1::UpdateRequest& message);
 
 absl::StatusOr<SettingsUpdate> DecodeMessage(
     const v1::AddAttributesRequest& message);

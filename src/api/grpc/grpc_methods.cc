@@ -140,8 +140,14 @@ BoundGrpcCall MakeUpsertCall(const v1::UpsertRequest& message, auto encoder) {
                             std::move(write.identity));
 }
 
-BoundGrpcCall MakeDeleteCall(const v1::DeleteRequest& message, auto encoder) {
+// For a DeleteRequest or an UpdateRequest.
+BoundGrpcCall MakeChangeCall(const auto& message, auto encoder) {
   SIVF_ASSIGN_OR_RETURN(WriteRequest write, DecodeMessage(message));
+  if (write.edit.has_value()) {
+    return MakeCollectionCall(message, encoder, &Service::EditRows,
+                              *std::move(write.edit),
+                              std::move(write.identity));
+  }
   return MakeCollectionCall(message, encoder, &Service::DeleteRows,
                             std::move(write.ids), std::move(write.identity));
 }
@@ -264,7 +270,12 @@ BoundGrpcCall BindUpsert(const v1::UpsertRequest& message,
 
 BoundGrpcCall BindDelete(const v1::DeleteRequest& message,
                          const GrpcContext& /*context*/) {
-  return MakeDeleteCall(message, UnaryEncoder<v1::WriteResponse>());
+  return MakeChangeCall(message, UnaryEncoder<v1::WriteResponse>());
+}
+
+BoundGrpcCall BindUpdate(const v1::UpdateRequest& message,
+                         const GrpcContext& /*context*/) {
+  return MakeChangeCall(message, UnaryEncoder<v1::WriteResponse>());
 }
 
 BoundGrpcCall BindGet(const v1::GetRequest& message,
@@ -311,16 +322,21 @@ BoundGrpcCall BindStreamRequest(const v1::StreamRequest& message,
       return MakeUpsertCall(message.upsert(), encoder);
     case v1::StreamRequest::kDelete:
       SIVF_RETURN_IF_ERROR(context.caller.CheckPermission(Permission::kWrite));
-      return MakeDeleteCall(message.delete_(), encoder);
+      return MakeChangeCall(message.delete_(), encoder);
+    case v1::StreamRequest::kUpdate:
+      SIVF_RETURN_IF_ERROR(context.caller.CheckPermission(Permission::kWrite));
+      return MakeChangeCall(message.update(), encoder);
     default:
       return absl::InvalidArgumentError(
-          "the request is empty, expected one of: search, upsert, delete");
+          "the request is empty, expected one of: search, upsert, delete, "
+          "update");
   }
 }
 
 bool IsAdministrative(const GrpcMethod& method) {
   return method.permission == Permission::kWrite && method.name != "Upsert" &&
-         method.name != "Delete" && method.name != "CreateSession";
+         method.name != "Delete" && method.name != "Update" &&
+         method.name != "CreateSession";
 }
 
 // Returns the collection or alias that a request concerns, if any.
@@ -336,6 +352,7 @@ std::optional<std::string_view> GetSubject(const v1::AliasRequest& message) {
 std::optional<std::string_view> GetSubject(const v1::StreamRequest& message) {
   if (message.has_search()) return message.search().collection();
   if (message.has_upsert()) return message.upsert().collection();
+  if (message.has_update()) return message.update().collection();
   // An empty request has the name "", which no limited key has in its scope.
   return message.delete_().collection();
 }
@@ -379,6 +396,7 @@ constexpr auto kMethods = std::to_array<GrpcMethod>({
     {"Search", kRead, BindUnary<BindSearch>},
     {"Upsert", kWrite, BindUnary<BindUpsert>},
     {"Delete", kWrite, BindUnary<BindDelete>},
+    {"Update", kWrite, BindUnary<BindUpdate>},
     {"Get", kRead, BindUnary<BindGet>},
     {"SearchBatch", kRead, BindUnary<BindSearchBatch>},
     {"Stream", kRead, BindStream, /*is_streaming=*/true},

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "api/request_validation.h"
+#include "attributes/patch.h"
 #include "base/quoted_text.h"
 #include "formats/import_part.h"
 
@@ -252,6 +253,19 @@ JsonDecoder MakeAttributesDecoder(std::function<std::string&()> get_record) {
         [get_record, &name](const AttributeValue& value) {
           return AppendAttributeValue(name, value, get_record());
         });
+  });
+}
+
+JsonDecoder MakePatchDecoder(std::function<std::string&()> get_patch) {
+  return MakeNamedValuesDecoder([&get_patch](const std::string& name) {
+    JsonDecoder decoder =
+        MakeRowValueDecoder([get_patch, &name](const AttributeValue& value) {
+          return AppendAttributeValue(name, value, get_patch());
+        });
+    decoder.decode_null = [get_patch, &name](std::nullptr_t) {
+      return AppendAttributeRemoval(name, get_patch());
+    };
+    return decoder;
   });
 }
 

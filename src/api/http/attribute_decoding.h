@@ -22,6 +22,9 @@ JsonDecoder MakeSchemaDecoder(AttributeSchema& schema);
 // Decodes one row's attributes into the record that `get_record` returns.
 JsonDecoder MakeAttributesDecoder(std::function<std::string&()> get_record);
 
+// The same for a patch, in which null removes an attribute.
+JsonDecoder MakePatchDecoder(std::function<std::string&()> get_patch);
+
 JsonDecoder MakeFilterDecoder(std::optional<FilterExpression>& filter);
 
 // Returns the records of a JSON array of `row_count` attribute objects.

@@ -122,8 +122,7 @@ class DecodingHandler {
     return DecodeScalar(&JsonDecoder::decode_bool, "a boolean", value, error);
   }
   bool on_null(ErrorCode& error) {
-    const JsonDecoder* decoder = BeginValue(error);
-    return decoder != nullptr && FailType("null", *decoder, error);
+    return DecodeScalar(&JsonDecoder::decode_null, "null", nullptr, error);
   }
 
  private:

@@ -16,7 +16,7 @@ namespace sivf {
 struct JsonField;
 
 // States which JSON types are valid at one position of a document, and what to
-// do with a value. A type is valid iff its member is set; null never is.
+// do with a value. A type is valid iff its member is set.
 //
 // The message of a callback's error continues a sentence whose subject is the
 // value's path, as in "is 0, expected at least 1".
@@ -27,6 +27,7 @@ struct JsonDecoder {
   std::function<absl::Status(std::string_view)> decode_number;
   std::function<absl::Status(std::string_view)> decode_string;
   std::function<absl::Status(bool)> decode_bool;
+  std::function<absl::Status(std::nullptr_t)> decode_null;
 
   bool accepts_object = false;
   std::vector<JsonField> fields;  // At most 64.

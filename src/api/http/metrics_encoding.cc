@@ -84,6 +84,7 @@ void WriteRequestMetrics(const CoordinatorMetrics& metrics,
           {{"search", &metrics.searches},
            {"upsert", &metrics.upserts},
            {"delete", &metrics.deletes},
+           {"update", &metrics.updates},
            {"get", &metrics.gets}});
   writer.StartFamily("request_duration_seconds", "histogram",
                      "Duration of the valid, admitted requests.");

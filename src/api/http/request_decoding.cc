@@ -466,8 +466,58 @@ absl::StatusOr<WriteRequest> DecodeUpsertRequest(std::string_view body) {
 
 absl::StatusOr<WriteRequest> DecodeDeleteRequest(std::string_view body) {
   WriteRequest request;
-  SIVF_RETURN_IF_ERROR(
-      DecodeWrite(body, MakeIdsField(request.ids), request.identity));
+  bool has_ids = false;
+  JsonDecoder ids = MakeIdsField(request.ids).decoder;
+  ids.finish_array = [&has_ids](size_t /*size*/) {
+    has_ids = true;
+    return absl::OkStatus();
+  };
+  std::optional<FilterExpression> filter;
+  SIVF_RETURN_IF_ERROR(DecodeWithIdentity(
+      body,
+      MakeFields(JsonField{"ids", std::move(ids)},
+                 JsonField{"filter", MakeFilterDecoder(filter)}),
+      request.identity));
+  if (has_ids == filter.has_value()) {
+    return absl::InvalidArgumentError(
+        has_ids ? "the request body has 'ids' and 'filter', expected only one"
+                : "the request body lacks the required field 'ids', or "
+                  "'filter' instead");
+  }
+  if (!has_ids) request.edit = EditRequest{.filter = std::move(filter)};
+  return request;
+}
+
+absl::StatusOr<WriteRequest> DecodeRowUpdateRequest(std::string_view body) {
+  WriteRequest request;
+  EditRequest& edit = request.edit.emplace();
+  JsonDecoder patch = MakePatchDecoder(
+      [&edit]() -> std::string& { return edit.patches.back(); });
+  patch.begin_object = [&edit] {
+    edit.patches.emplace_back();
+    return absl::OkStatus();
+  };
+  JsonDecoder rows = MakeArrayDecoder(
+      MakeObjectDecoder({{"id", MakeIdDecoder(edit.ids), kRequired},
+                         {"attributes", patch, kRequired}}),
+      kMaxRowsPerRequest);
+  bool has_rows = false;
+  rows.finish_array = [&has_rows](size_t /*size*/) {
+    has_rows = true;
+    return absl::OkStatus();
+  };
+  SIVF_RETURN_IF_ERROR(DecodeWithIdentity(
+      body,
+      MakeFields(JsonField{"rows", std::move(rows)},
+                 JsonField{"filter", MakeFilterDecoder(edit.filter)},
+                 JsonField{"attributes", std::move(patch)}),
+      request.identity));
+  const bool has_attributes = edit.patches.size() > edit.ids.size();
+  if (has_rows == edit.filter.has_value() || has_rows == has_attributes) {
+    return absl::InvalidArgumentError(
+        "the request body has another combination of fields, expected either "
+        "'rows', or 'filter' and 'attributes'");
+  }
   return request;
 }
 

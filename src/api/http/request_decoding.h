@@ -16,6 +16,8 @@ struct WriteRequest {
   std::vector<RowId> ids;
   RequestVectors vectors;  // Empty for a delete.
   std::optional<WriteIdentity> identity;
+  // Of an update or a delete by filter, which have neither IDs nor vectors.
+  std::optional<EditRequest> edit;
 };
 
 struct JobRequest {
@@ -42,6 +44,8 @@ absl::StatusOr<proto::NodeIntent> DecodeNodeStateRequest(std::string_view body);
 
 absl::StatusOr<WriteRequest> DecodeUpsertRequest(std::string_view body);
 absl::StatusOr<WriteRequest> DecodeDeleteRequest(std::string_view body);
+absl::StatusOr<WriteRequest> DecodeRowUpdateRequest(std::string_view body);
+
 struct GetRowsRequest {
   std::vector<RowId> ids;
   bool is_base64 = false;  // The encoding of the response's vectors.

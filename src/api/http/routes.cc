@@ -38,6 +38,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     {"POST", "/v1/collections/{name}/search", kRead, BindSearch},
     {"POST", "/v1/collections/{name}/upsert", kWrite, BindUpsert},
     {"POST", "/v1/collections/{name}/delete", kWrite, BindDelete},
+    {"POST", "/v1/collections/{name}/update", kWrite, BindUpdateRows},
     {"POST", "/v1/collections/{name}/get", kRead, BindGet},
     {"POST", "/v1/collections/{name}/search_batch", kRead, BindSearchBatch},
     {"POST", "/v1/collections/{name}/count", kRead, BindCount},
@@ -185,8 +186,8 @@ absl::Status CheckContentEncoding(const ApiRequest& request) {
 // from the frequent calls that carry or read rows.
 bool IsAdministrative(const Route& route) {
   constexpr auto kFrequentCalls =
-      std::to_array({BindUpsert, BindDelete, BindCreateSession, BindAddRowPart,
-                     BindAddCentroidPart});
+      std::to_array({BindUpsert, BindDelete, BindUpdateRows, BindCreateSession,
+                     BindAddRowPart, BindAddCentroidPart});
   if (route.permission != kWrite) {
     return route.bind == BindStartBackup || route.bind == BindCancelJob;
   }

@@ -84,6 +84,17 @@ BoundCall BindQueries(CallArguments arguments, bool is_batch, Encode encode) {
   return ServiceCall(AddSearchDeadline(std::move(call), deadline));
 }
 
+ServiceCall MakeEditCall(std::string name, EditRequest edit,
+                         std::optional<WriteIdentity> identity) {
+  return MakeCall(
+      [name = std::move(name), edit = std::move(edit),
+       identity = std::move(identity)](Service& service) mutable {
+        return service.EditRows(std::move(name), std::move(edit),
+                                std::move(identity));
+      },
+      EncodeSnapshotVersion);
+}
+
 BoundCall BindAddPart(CallArguments arguments, bool has_centroids) {
   ImportPart part{.job_id = std::move(arguments.name),
                   .part_index = arguments.part_index,
@@ -309,6 +320,10 @@ BoundCall BindUpsert(CallArguments arguments) {
 BoundCall BindDelete(CallArguments arguments) {
   SIVF_ASSIGN_OR_RETURN(WriteRequest write,
                         DecodeDeleteRequest(arguments.body));
+  if (write.edit.has_value()) {
+    return MakeEditCall(std::move(arguments.name), *std::move(write.edit),
+                        std::move(write.identity));
+  }
   return MakeCall(
       [name = std::move(arguments.name),
        write = std::move(write)](Service& service) mutable {
@@ -316,6 +331,14 @@ BoundCall BindDelete(CallArguments arguments) {
                                   std::move(write.identity));
       },
       EncodeSnapshotVersion);
+}
+
+BoundCall BindUpdateRows(CallArguments arguments) {
+  SIVF_ASSIGN_OR_RETURN(WriteRequest write,
+                        DecodeRowUpdateRequest(arguments.body));
+  return MakeEditCall(std::move(arguments.name),
+                      std::move(write.edit).value_or(EditRequest()),
+                      std::move(write.identity));
 }
 
 BoundCall BindGet(CallArguments arguments) {

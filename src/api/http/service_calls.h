@@ -56,6 +56,7 @@ BoundCall BindDeleteAlias(CallArguments arguments);
 BoundCall BindCreateSession(CallArguments arguments);
 BoundCall BindUpsert(CallArguments arguments);
 BoundCall BindDelete(CallArguments arguments);
+BoundCall BindUpdateRows(CallArguments arguments);
 BoundCall BindGet(CallArguments arguments);
 BoundCall BindCount(CallArguments arguments);
 BoundCall BindScan(CallArguments arguments);

@@ -13,6 +13,8 @@ namespace {
 // of a core: 10M row IDs per second, and the bitmaps of 16M rows.
 constexpr uint64_t kIdBytesPerSecond = 80'000'000;
 constexpr uint64_t kBitmapBytesPerSecond = 2'000'000;
+// The files of a collection with attributes may have their columns too.
+constexpr uint64_t kAttributeBytesPerSecond = 40'000'000;
 
 Task<absl::StatusOr<Segments>> ReplaceBitmapsSlowly(const Scope& scope,
                                                     Segments targets) {
@@ -21,9 +23,12 @@ Task<absl::StatusOr<Segments>> ReplaceBitmapsSlowly(const Scope& scope,
       co_await BuildBitmaps(scope,
                             {.targets = std::move(targets),
                              .max_bytes_per_second = kIdBytesPerSecond}));
-  co_return co_await InstallSegments(
-      scope, std::move(copies),
-      {.max_bytes_per_second = kBitmapBytesPerSecond});
+  const uint64_t rate =
+      scope.term.GetManifest()->settings().attributes().empty()
+          ? kBitmapBytesPerSecond
+          : kAttributeBytesPerSecond;
+  co_return co_await InstallSegments(scope, std::move(copies),
+                                     {.max_bytes_per_second = rate});
 }
 
 }  // namespace

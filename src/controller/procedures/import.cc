@@ -317,6 +317,9 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
   }
   edit.set_new_row_count(CountUnmarkedRows(imported));
   transaction->AddSegments(imported, edit);
+  for (proto::SegmentInfo& segment : *edit.mutable_added_segments()) {
+    segment.set_edit_index(rank_index);
+  }
   edit.set_job_id(job.job_id);
   co_return co_await transaction->Commit(std::move(edit));
 }

@@ -71,13 +71,16 @@ Task<absl::Status> RewriteStepGroups(const Transaction& transaction,
 Task<absl::StatusOr<Segments>> CountDeletedRows(
     const Transaction& transaction) {
   const Scope& scope = transaction.GetScope();
-  const ChangeSnapshot changes =
-      scope.term.GetCollection()->GetLatestSnapshot().changes;
+  const Snapshot snapshot = scope.term.GetCollection()->GetLatestSnapshot();
   Segments segments = transaction.GetSegments();
   BitmapPlan plan;
   std::vector<size_t> target_indexes;
   for (size_t i = 0; i < segments.size(); ++i) {
-    if (changes.CountChanges(segments[i].base_index()) == 0) continue;
+    if (snapshot.changes.CountChanges(segments[i].base_index()) == 0 &&
+        snapshot.edits.GetLoadAfter(GetEditIndex(segments[i])).delete_count ==
+            0) {
+      continue;
+    }
     plan.targets.push_back(segments[i]);
     target_indexes.push_back(i);
   }

@@ -40,9 +40,11 @@ bool HaveEqualAuditedLevels(const proto::Manifest& left,
 }
 
 // A forced recovery may revive rows, because it discards changes. Another
-// target, effort level or number of live rows selects other lists.
+// target, effort level or number of live rows selects other lists. A delete by
+// filter does not name its rows.
 bool CanRowsOnlyDisappear(const Snapshot& early, const Snapshot& fresh) {
   return fresh.manifest->commit_index() == early.manifest->commit_index() &&
+         fresh.edits.GetLoadAfter(early.index).delete_count == 0 &&
          GetTargetRecall(fresh.manifest->settings()) ==
              GetTargetRecall(early.manifest->settings()) &&
          HaveEqualAuditedLevels(*fresh.manifest, *early.manifest) &&

@@ -43,6 +43,8 @@ bool MayHaveFewLiveRows(const Snapshot& snapshot) {
 }
 
 bool MayHaveRemovedRows(const Snapshot& snapshot) {
+  // A delete by filter may kill any number of rows.
+  if (snapshot.edits.GetLoadAfter(0).delete_count > 0) return true;
   const proto::Manifest& manifest = *snapshot.manifest;
   const SegmentRowCounts counts = CountSegmentRows(snapshot);
   uint64_t list_count = 1;

@@ -147,6 +147,10 @@ Task<absl::Status> CollectGarbage(CollectionContext& context,
                             {.owner_id = entry.second->owner_id,
                              .kind = proto::FileReference::ROW_RUN});
   });
+  if (!context.overlays.IsEmpty()) {
+    context.overlays.RemoveUnused(context.collection->GetRetainedManifests(),
+                                  context.node.background_executor);
+  }
   SIVF_CO_RETURN_IF_ERROR(co_await guard.LoadRecord());
   SIVF_CO_ASSIGN_OR_RETURN(FileStore::Listing listing,
                            co_await context.store.ListFiles());

@@ -20,8 +20,8 @@ Task<absl::Status> CreateRowMatchers(ReadOperation& read,
     SIVF_CO_RETURN_IF_ERROR(co_await slice.BeginStep(
         (filter_bytes.size() * kWorkBytesPerFilterByte) +
         (row_count / CHAR_BIT)));
-    live.matcher = std::make_shared<const RowMatcher>(
-        filter, live.segment->GetAttributes(), row_count);
+    live.matcher = std::make_shared<const RowMatcher>(filter, live.GetColumns(),
+                                                      row_count, live.updates);
   }
   co_return absl::OkStatus();
 }
@@ -38,7 +38,7 @@ Task<absl::Status> AddCandidateAttributes(ReadOperation& read,
       if (!found.ok()) co_return read.ReportCorruption(live, found.status());
       const std::optional<RowPosition> position = *found;
       if (position && live.IsLive(read.snapshot.changes, *position, id)) {
-        record = live.segment->GetAttributes().GetRecord(*position);
+        record = live.GetRecord(*position);
         break;
       }
     }

@@ -55,7 +55,7 @@ absl::Status AddMatchCount(const LiveSegment& live,
                            const ChangeSnapshot& changes,
                            const proto::Filter& filter, uint64_t& count) {
   const size_t row_count = live.segment->GetRowCount();
-  const RowMatcher matcher(filter, live.segment->GetAttributes(), row_count);
+  const RowMatcher matcher = live.CreateMatcher(filter);
   if (matcher.GetMaxMatchCount() == 0) return absl::OkStatus();
   // Looks up the matches in the changes or the reverse, whichever are fewer.
   if (matcher.GetMaxMatchCount() <
@@ -82,7 +82,7 @@ absl::StatusOr<uint64_t> OfferMatchingIds(const LiveSegment& live,
   std::optional<RowMatcher> matcher;
   std::vector<uint64_t> mask;
   if (filter != nullptr) {
-    matcher.emplace(*filter, live.segment->GetAttributes(), row_count);
+    matcher.emplace(*filter, live.GetColumns(), row_count, live.updates);
     const uint64_t match_count = matcher->GetMaxMatchCount();
     if (match_count == 0) return 0;
     // In the order by ID, a page takes limit * row_count / match_count rows.

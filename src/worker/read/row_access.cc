@@ -65,14 +65,20 @@ Task<absl::StatusOr<RowChunk>> ReadLocalRows(
     loaded = co_await context.cache.LoadSegmentWithoutModel(
         *info, task.settings.dimension(), throttle);
   }
-  SIVF_CO_ASSIGN_OR_RETURN(const LiveSegment live, std::move(loaded));
+  SIVF_CO_ASSIGN_OR_RETURN(LiveSegment live, std::move(loaded));
   proto::RowSelection selection = request.selection();
   if (request.has_lists()) {
     selection.set_begin(live.segment->GetListBegin(request.lists().begin()));
     selection.set_end(live.segment->GetListBegin(request.lists().end()));
     selection.set_stratum_count(selection.end() - selection.begin());
   }
-  const auto select_rows = [&] {
+  const auto overlay = context.overlays.GetOverlay(snapshot, *info);
+  const auto select_rows = [&]() -> absl::StatusOr<RowChunk> {
+    if (overlay != nullptr) {
+      SIVF_RETURN_IF_ERROR(overlay->ApplyEdits(
+          snapshot.edits, GetTaskReadIndex(snapshot, task.scope.owner_id()),
+          live));
+    }
     return SelectSegmentRows(live, snapshot.changes, selection);
   };
   auto chunk = co_await (request.is_low_priority()

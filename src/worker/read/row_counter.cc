@@ -22,11 +22,17 @@ void AddListRowCounts(const LiveSegment& live, proto::RowCounts& counts) {
   }
 }
 
+size_t CountMarkedRows(const LiveSegment& live) {
+  return live.bitmap ? live.bitmap->GetDeletedCount() : 0;
+}
+
 }  // namespace
 
-bool RowCounter::DeadRows::CanExtendTo(const proto::SegmentInfo& info,
+bool RowCounter::DeadRows::CanExtendTo(const LiveSegment& live,
                                        LogIndex index) const {
-  return snapshot_index <= index && base_index == info.base_index() &&
+  const proto::SegmentInfo& info = *live.info;
+  return snapshot_index <= index && marked_count == CountMarkedRows(live) &&
+         base_index == info.base_index() &&
          bitmap_key == GetFileKey(info.delete_bitmap());
 }
 
@@ -39,7 +45,7 @@ Task<absl::StatusOr<proto::RowCounts>> RowCounter::CountRows(
   for (const LiveSegment& segment : read.segments) {
     const auto& cached = cached_dead_rows_[segment.info->segment_id()];
     const bool is_usable =
-        cached && cached->CanExtendTo(*segment.info, read.snapshot.index);
+        cached && cached->CanExtendTo(segment, read.snapshot.index);
     dead_rows.push_back(is_usable ? cached : nullptr);
   }
   const UnreadablePageCheck page_check(read.node.file_system);
@@ -81,7 +87,7 @@ Task<absl::StatusOr<proto::RowCounts>> RowCounter::UpdateAndCount(
       if (!status.ok()) co_return read.ReportCorruption(segment, status);
       known = std::make_shared<const DeadRows>(
           GetFileKey(info.delete_bitmap()), info.base_index(), snapshot.index,
-          *std::move(rows));
+          *std::move(rows), CountMarkedRows(segment));
     }
     counts.add_live_row_counts(info.row_count() -
                                known->rows.GetDeletedCount());

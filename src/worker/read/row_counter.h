@@ -20,12 +20,13 @@ class RowCounter {
  private:
   // The rows of a segment that are not live at `snapshot_index`.
   struct DeadRows {
-    bool CanExtendTo(const proto::SegmentInfo& info, LogIndex index) const;
+    bool CanExtendTo(const LiveSegment& live, LogIndex index) const;
 
     FileKey bitmap_key;
     LogIndex base_index = 0;
     LogIndex snapshot_index = 0;
     DeleteBitmap rows;
+    size_t marked_count = 0;  // By the bitmap and the deletes by filter.
   };
 
   // Brings each of `dead_rows`, which may be null, to the snapshot of `read`.

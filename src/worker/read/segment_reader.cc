@@ -53,6 +53,46 @@ absl::StatusOr<std::vector<LiveSegment>> GetRequestedSegments(
   return segments;
 }
 
+using Overlays = std::vector<std::shared_ptr<SegmentOverlay>>;
+
+// Returns one overlay or null per segment, or nothing if no edit affects the
+// response. An update affects none that is independent of attributes.
+Overlays GetRequiredOverlays(OverlayCache& cache, const ReadOperation& read,
+                             const proto::ReadSegmentsRequest& request) {
+  Overlays overlays;
+  const EditSnapshot& edits = read.snapshot.edits;
+  if (edits.IsEmpty()) return overlays;
+  const bool reads_attributes =
+      request.has_scan()
+          ? request.scan().has_filter() || request.scan().includes_attributes()
+          : !request.has_count();
+  for (size_t i = 0; i < read.segments.size(); ++i) {
+    const proto::SegmentInfo& info = *read.segments[i].info;
+    if (!reads_attributes &&
+        edits.GetLoadAfter(GetEditIndex(info)).delete_count == 0) {
+      continue;
+    }
+    if (auto overlay = cache.GetOverlay(read.snapshot, info)) {
+      overlays.resize(read.segments.size());
+      overlays[i] = std::move(overlay);
+    }
+  }
+  return overlays;
+}
+
+// Runs on the query executor.
+Task<absl::Status> ApplyOverlays(ReadOperation& read,
+                                 const Overlays& overlays) {
+  for (size_t i = 0; i < overlays.size(); ++i) {
+    if (overlays[i] == nullptr) continue;
+    LiveSegment& live = read.segments[i];
+    const absl::Status status =
+        overlays[i]->ApplyEdits(read.snapshot.edits, read.snapshot.index, live);
+    if (!status.ok()) co_return read.ReportCorruption(live, status);
+  }
+  co_return absl::OkStatus();
+}
+
 // Runs on the query executor.
 Task<absl::StatusOr<proto::Rows>> FindLiveRows(
     ReadOperation& read, const proto::LookUpRows& request) {
@@ -68,7 +108,7 @@ Task<absl::StatusOr<proto::Rows>> FindLiveRows(
     for (const auto& [position, id] : *found) {
       if (!live.IsLive(read.snapshot.changes, position, id)) continue;
       SetAttributeRecord(*rows.mutable_attribute_records(), rows.ids_size(),
-                         live.segment->GetAttributes().GetRecord(position));
+                         live.GetRecord(position));
       rows.add_ids(id);
       if (request.omits_vectors()) continue;
       const auto vector = live.segment->GetVector(position);
@@ -107,8 +147,15 @@ Task<absl::StatusOr<proto::ReadSegmentsResponse>> SegmentReader::ReadSegments(
   const EventLoop::TimerId timer_id =
       node_.loop.StartTimer(deadline, [&read] { read.is_expired = true; });
   proto::ReadSegmentsResponse response;
-  const absl::Status status =
-      co_await RunOperation(read, row_counter, request, response);
+  const Overlays overlays =
+      GetRequiredOverlays(context.overlays, read, request);
+  absl::Status status;
+  if (!overlays.empty()) {
+    status = co_await AwaitOnExecutor(read, ApplyOverlays(read, overlays));
+  }
+  if (status.ok()) {
+    status = co_await RunOperation(read, row_counter, request, response);
+  }
   node_.loop.CancelTimer(timer_id);
   if (const LiveSegment* corrupt_segment = read.corrupt_segment) {
     context.cache.ReportCorruption(corrupt_segment->info->file(), status);

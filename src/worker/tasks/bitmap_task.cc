@@ -56,6 +56,18 @@ class OverridingIds {
   IdRange range_;
 };
 
+// Returns a bitmap file that also has the attributes of the live rows.
+std::string SerializeWithUpdates(const LiveSegment& live,
+                                 const DeleteBitmap& dead_rows) {
+  std::vector<std::string> records(dead_rows.GetRowCount());
+  for (RowPosition position = 0; position < records.size(); ++position) {
+    if (dead_rows.IsDeleted(position)) continue;
+    records[position] = live.GetRecord(position);
+  }
+  const std::vector<std::string_view> views(records.begin(), records.end());
+  return dead_rows.SerializeWithAttributes(AttributeColumns::Serialize(views));
+}
+
 class BitmapBuilder {
  public:
   BitmapBuilder(const TaskContext& task,
@@ -119,8 +131,16 @@ class BitmapBuilder {
                                  *info, *snapshot_.manifest, throttle_));
     SIVF_CO_RETURN_IF_ERROR(
         co_await throttle_.AdmitBytes(info->row_count() * sizeof(RowId)));
-    auto dead_rows = co_await task_.RunInBackground(
-        [&] { return target.live.FindDeadRows(snapshot_.changes); });
+    const auto overlay = task_.context.overlays.GetOverlay(snapshot_, *info);
+    const auto find_dead_rows = [&]() -> absl::StatusOr<DeleteBitmap> {
+      if (overlay != nullptr) {
+        SIVF_RETURN_IF_ERROR(overlay->ApplyEdits(
+            snapshot_.edits,
+            GetTaskReadIndex(snapshot_, task_.scope.owner_id()), target.live));
+      }
+      return target.live.FindDeadRows(snapshot_.changes);
+    };
+    auto dead_rows = co_await task_.RunInBackground(find_dead_rows);
     if (!dead_rows.ok()) {
       co_return task_.ReportCorruption(target.live, dead_rows.status());
     }
@@ -253,15 +273,21 @@ class BitmapBuilder {
           "import has since published some of its IDs; repeat the import to "
           "replace those rows");
     }
-    const auto& old_bitmap = target.live.bitmap;
+    const bool has_updates = target.live.updates.row_count > 0;
     result.set_deleted_row_count(target.dead_rows.GetDeletedCount());
     if (request_.is_count_only() ||
-        result.deleted_row_count() ==
-            (old_bitmap ? old_bitmap->GetDeletedCount() : 0)) {
+        (!has_updates &&
+         result.deleted_row_count() == target.live.info->deleted_row_count())) {
       co_return absl::OkStatus();
     }
     SIVF_CO_RETURN_IF_ERROR(task_.CheckCancellation());
-    const std::string contents = target.dead_rows.Serialize();
+    std::string contents;
+    if (has_updates) {
+      contents = co_await task_.RunInBackground(
+          [&] { return SerializeWithUpdates(target.live, target.dead_rows); });
+    } else {
+      contents = target.dead_rows.Serialize();
+    }
     SIVF_CO_ASSIGN_OR_RETURN(*result.mutable_delete_bitmap(),
                              co_await task_.context.store.CreateFile(
                                  proto::FileReference::DELETE_BITMAP,

@@ -116,8 +116,7 @@ absl::StatusOr<RowChunk> SelectSegmentRows(const LiveSegment& live,
         ++chunk.row_count;
         if (selection.columns() == Selection::IDS) chunk.rows.ids.push_back(id);
         if (selection.columns() != Selection::ALL) return absl::OkStatus();
-        chunk.rows.AppendRow(id, vector,
-                             segment.GetAttributes().GetRecord(position));
+        chunk.rows.AppendRow(id, vector, live.GetRecord(position));
         if (!segment.HasModel()) return absl::OkStatus();
         while (segment.GetListBegin(list_id + 1) <= position) ++list_id;
         chunk.list_ids.push_back(list_id);

@@ -42,13 +42,14 @@ std::vector<TailRowView> CollectTailRows(
     const TailSnapshot& tail, LogIndex max_index,
     absl::FunctionRef<bool(RowId)> is_selected) {
   std::vector<TailRowView> rows;
-  tail.VisitRowsWithAttributes([&](RowId id, LogIndex index,
-                                   std::span<const float> vector,
-                                   std::string_view attribute_record) {
-    if (index <= max_index && is_selected(id)) {
-      rows.push_back({id, vector, attribute_record});
-    }
-  });
+  // The output receives the edits after `max_index`, its transaction.
+  tail.VisitRowsWithAttributesAt(
+      max_index, [&](RowId id, LogIndex index, std::span<const float> vector,
+                     std::string_view attribute_record) {
+        if (index <= max_index && is_selected(id)) {
+          rows.push_back({id, vector, attribute_record});
+        }
+      });
   return rows;
 }
 

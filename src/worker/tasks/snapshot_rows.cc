@@ -80,7 +80,8 @@ RowBatch CollectLiveRows(const Snapshot& snapshot, IndexRange positions,
         });
   }
   for (SegmentChunk& chunk : chunks) {
-    const RowBatch stored = std::move(chunk.rows);
+    const RowBatch stored = snapshot.edits.ApplyEdits(
+        GetEditIndex(*chunk.segment), std::move(chunk.rows));
     for (size_t i = 0; i < stored.ids.size(); ++i) {
       const RowId id = stored.ids[i];
       if (snapshot.changes.HasChanged(id, chunk.segment->base_index())) {

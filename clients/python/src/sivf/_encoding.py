@@ -2,7 +2,7 @@
 
 import base64
 import struct
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -46,13 +46,19 @@ def encode_vector(vector: NDArray[np.float32]) -> str:
 def encode_row_batches(
     ids: Sequence[int], vectors: NDArray[np.float32], attributes: Sequence[Attributes] | None
 ) -> Iterator[list[orjson.Fragment]]:
-    """Yields the encoded rows of each upsert request, and one empty list if there is no row."""
+    """Yields the encoded rows of each upsert request."""
+    return split_rows(
+        {"id": row_id, "vector": encode_vector(vectors[index])}
+        | ({} if attributes is None else {"attributes": attributes[index]})
+        for index, row_id in enumerate(ids)
+    )
+
+
+def split_rows(rows: Iterable[Mapping[str, object]]) -> Iterator[list[orjson.Fragment]]:
+    """Yields the encoded rows of each request, and one empty list if there is no row."""
     batch: list[orjson.Fragment] = []
     byte_count = 0
-    for index, row_id in enumerate(ids):
-        fields: dict[str, object] = {"id": row_id, "vector": encode_vector(vectors[index])}
-        if attributes is not None:
-            fields["attributes"] = attributes[index]
+    for fields in rows:
         row = encode_json(fields)
         byte_count += len(row)
         if batch and (len(batch) == MAX_ROWS_PER_REQUEST or byte_count > MAX_UPSERT_BYTES):

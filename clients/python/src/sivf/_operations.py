@@ -215,6 +215,39 @@ class CollectionOperations:
         batches = _split_ids(ids, encoding.MAX_ROWS_PER_REQUEST)
         return (yield from self._write_batches("delete", "ids", batches))
 
+    def delete_by_filter(self, filter: Filter) -> Operation[int]:
+        """Atomically deletes the rows that match, and returns a snapshot version."""
+        return (yield from self._write_once("delete", {"filter": convert_filter(filter)}))
+
+    def update(self, ids: Ids, attributes: AttributeRows) -> Operation[int]:
+        """Changes only the named attributes, in batches as `upsert`, and skips absent IDs.
+
+        None, NaN or a table's null removes an attribute. Returns a snapshot version.
+        """
+        validation.check_row_order(ids=ids, attributes=attributes)
+        row_ids = validation.convert_ids(ids)
+        patches = validation.convert_patches(attributes)
+        if len(patches) != len(row_ids):
+            raise InvalidArgumentError(
+                f"attributes has {len(patches)} rows, expected {len(row_ids)}, one per ID"
+            )
+        batches = encoding.split_rows(
+            {"id": row_id, "attributes": patch}
+            for row_id, patch in zip(row_ids, patches, strict=True)
+        )
+        first_batch = next(batches)
+        if len(first_batch) < len(row_ids):
+            info = yield from self._get_row_settings()
+            validation.check_patches(patches, info["attributes"])
+        all_batches = itertools.chain([first_batch], batches)
+        return (yield from self._write_batches("update", "rows", all_batches))
+
+    def update_by_filter(self, filter: Filter, attributes: Mapping[str, object]) -> Operation[int]:
+        """Atomically applies one change, as in `update`, to the rows that match."""
+        (patch,) = validation.convert_patches(cast(AttributeRows, [attributes]))
+        fields = {"filter": convert_filter(filter), "attributes": patch}
+        return (yield from self._write_once("update", fields))
+
     def get(self, ids: Ids) -> Operation[Rows]:
         """Returns the rows that exist, in the order of `ids`."""
         id_batches = _split_ids(ids, MAX_IDS_PER_GET)
@@ -353,6 +386,10 @@ class CollectionOperations:
             if written_row_count > 0:
                 error.add_note(f"The first {written_row_count} rows were written.")
             raise
+        return int(response["snapshot_version"])
+
+    def _write_once(self, action: str, fields: Mapping[str, object]) -> Operation[int]:
+        _, response = yield from self._write_first_batch("POST", f"{self._path}/{action}", fields)
         return int(response["snapshot_version"])
 
     def _write_first_batch(

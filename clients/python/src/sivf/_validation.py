@@ -116,6 +116,28 @@ def convert_attributes(
     return rows
 
 
+def convert_patches(attributes: AttributeRows) -> list[dict[str, AttributeValue | None]]:
+    """Like `convert_attributes`, but keeps each missing value as None."""
+    rows = _list_argument("attributes", attributes, "mappings, or a table")
+    converted = convert_attributes(rows)
+    return [
+        {name: values.get(name) for name in row or {}}
+        for row, values in zip(rows, converted, strict=True)
+    ]
+
+
+def check_patches(
+    patches: Sequence[Mapping[str, AttributeValue | None]], schema: Mapping[str, AttributeType]
+) -> None:
+    for row, patch in enumerate(patches):
+        if undeclared := patch.keys() - schema.keys():
+            raise InvalidArgumentError(
+                f"row {row} has the attribute {min(undeclared)!r}, expected one of {sorted(schema)}"
+            )
+        values = {name: value for name, value in patch.items() if value is not None}
+        check_attributes([values], schema, row)
+
+
 def _list_argument(name: str, container: object, expected_elements: str) -> list[Any]:
     try:
         return list_values(container)

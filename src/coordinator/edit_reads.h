@@ -1,0 +1,23 @@
+// The reads that precede some edits. Neither fails an edit whose rows are
+// unreachable: the log decides.
+
+#pragma once
+
+#include "coordinator/admission/tail_pass_queue.h"
+#include "coordinator/search/search_context.h"
+#include "metadata/collection.h"
+#include "service/service.h"
+#include "sivf/command.pb.h"
+
+namespace sivf {
+
+// For a delete by filter beside an import, sets `write.stored_matches` if they
+// can be listed. For large patches by ID, yields InvalidArgument if one would
+// make a row exceed kMaxAttributeRecordBytes. Otherwise reads nothing.
+Task<absl::Status> PrepareEdit(const SearchContext& context,
+                               TailPassQueue& tail_passes,
+                               Collection& collection,
+                               const EditRequest& request,
+                               proto::WriteRows& write);
+
+}  // namespace sivf

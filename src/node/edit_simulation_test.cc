@@ -1,0 +1,368 @@
+// Updates and writes by filter under random faults, beside imports and
+// maintenance. One client writes, and compares each read with its model.
+// SIVF_FIRST_SEED=<seed> SIVF_SEED_COUNT=1 replays a seed.
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "attributes/patch.h"
+#include "attributes/test_support.h"
+#include "node/simulated_caller.h"
+#include "node/simulated_faults.h"
+#include "simulation/seed_range.h"
+
+namespace sivf {
+namespace {
+
+constexpr uint64_t kDefaultSeedCount = 100;
+constexpr int kFaultCount = 8;
+constexpr const char* kName = SimulatedDeployment::kCollectionName;
+constexpr size_t kDimension = 2;
+constexpr RowId kRowCount = 30;
+constexpr size_t kValueCount = 5;
+
+// An update by filter changes the attribute that it selects by, so an edit that
+// is applied twice or out of order gives other rows.
+using Colors = std::map<RowId, std::optional<int64_t>>;
+
+std::string MakeColorRecord(std::optional<int64_t> color) {
+  return color.has_value() ? MakeRecord({{"color", *color}}) : "";
+}
+
+std::string MakeColorPatch(std::optional<int64_t> color) {
+  std::string patch = MakeColorRecord(color);
+  if (patch.empty()) SIVF_CHECK(AppendAttributeRemoval("color", patch).ok());
+  return patch;
+}
+
+FilterExpression MakeColorFilter(int64_t color) {
+  return MakeComparison("color", FilterOperator::kEq, color);
+}
+
+RowBatch MakeRows(const Colors& colors) {
+  RowBatch rows{kDimension};
+  for (const auto& [id, color] : colors) {
+    rows.AppendRow(id, std::vector{static_cast<float>(id), 1.0F},
+                   MakeColorRecord(color));
+  }
+  return rows;
+}
+
+void AddRow(RowId id, std::string_view record, Colors& colors) {
+  std::optional<int64_t> color;
+  if (const auto attribute = FindAttribute(record, "color")) {
+    color = std::get<int64_t>(attribute->DecodeValue());
+  }
+  EXPECT_TRUE(colors.emplace(id, color).second) << "duplicate " << id;
+}
+
+NodeOptions MakeOptions(uint64_t seed) {
+  NodeOptions options;
+  options.controller.repair_delay = 3s;
+  options.worker.scrub_period = 5s;
+  if (seed % 2 == 1) {
+    // A few dozen writes cause checkpoints and trimming.
+    options.log = {.retained_bytes = 2000,
+                   .max_retained_bytes = 50'000,
+                   .batch_bytes = 1000,
+                   .checkpoint_chunk_bytes = 1000,
+                   .file_bytes = 4000};
+  }
+  if (seed % 4 == 3) options.controller.state_limits.set_max_change_count(512);
+  return options;
+}
+
+class EditRun {
+ public:
+  EditRun(uint64_t seed, SimulationCoverage& coverage)
+      : nodes_(seed, 3 + (seed % 3), MakeOptions(seed), coverage) {}
+
+  // Destroys the clients' tasks before the clients.
+  ~EditRun() { nodes_.GetLoop().Terminate(); }
+
+  void Run() {
+    proto::CollectionSettings settings;
+    settings.set_dimension(kDimension);
+    *settings.mutable_attributes() = MakeSchema({{"color", "integer"}});
+    settings.set_list_count(4);
+    settings.set_segment_rows(8);
+    settings.set_auto_compaction(true);
+    nodes_.CreateCollection(settings);
+    caller_.StartClient(RunWriter());
+    caller_.StartClient(RunOperator());
+    faults_.RunFaults(kFaultCount);
+    caller_.StopClients();
+    faults_.RestartAllNodes();
+    nodes_.WaitUntilAllAreReady();
+    nodes_.WaitUntil("the last scan succeeds",
+                     [&] { return nodes_.RunTask(CheckScan()); });
+  }
+
+ private:
+  struct Import {
+    std::string job_id;
+    Colors uploaded_rows;
+    Colors rows;  // With the writes since the job's creation.
+    // Of those of `uploaded_rows` that a delete by filter has matched. They
+    // rank before it, so they still replace the stored rows.
+    std::set<RowId> matched_ids;
+    bool is_committed = false;
+  };
+
+  int64_t ChooseColor() {
+    return static_cast<int64_t>(random_.GenerateIndex(kValueCount));
+  }
+
+  Colors ChooseRows(size_t max_count) {
+    Colors colors;
+    for (size_t i = random_.GenerateIndex(max_count) + 1; i > 0; --i) {
+      std::optional<int64_t>& color = colors[random_.GenerateIndex(kRowCount)];
+      if (random_.GenerateBool(0.9)) color = ChooseColor();
+    }
+    return colors;
+  }
+
+  std::vector<Colors*> ListModels() {
+    if (import_.has_value()) return {&rows_, &import_->rows};
+    return {&rows_};
+  }
+
+  WriteIdentity CreateIdentity() { return {session_id_, ++write_count_}; }
+
+  Task<> SendEdit(EditRequest edit, std::string_view coverage_name) {
+    const WriteIdentity identity = CreateIdentity();
+    co_await caller_.CallUntilSuccess<LogIndex>(
+        [edit, identity](Service& service, MonotonicTime) {
+          return service.EditRows(kName, edit, identity);
+        });
+    nodes_.CountCoverage(coverage_name);
+  }
+
+  Task<> UpsertOrDeleteRows() {
+    const bool is_delete = random_.GenerateBool(0.15);
+    const Colors colors = ChooseRows(6);
+    const RowBatch rows = MakeRows(colors);
+    const WriteIdentity identity = CreateIdentity();
+    co_await caller_.WriteRows(rows, is_delete, identity);
+    for (const auto& [id, color] : colors) {
+      for (Colors* model : ListModels()) model->erase(id);
+      if (import_.has_value()) import_->matched_ids.erase(id);
+      if (!is_delete) rows_[id] = color;
+    }
+  }
+
+  Task<> UpdateByIds() {
+    EditRequest edit;
+    for (const auto& [id, color] : ChooseRows(6)) {
+      edit.ids.push_back(id);
+      edit.patches.push_back(MakeColorPatch(color));
+      for (Colors* model : ListModels()) {
+        if (model->contains(id)) (*model)[id] = color;
+      }
+    }
+    return SendEdit(std::move(edit), "updates by ID");
+  }
+
+  Task<> UpdateByFilter() {
+    const int64_t old_color = ChooseColor();
+    const int64_t new_color = ChooseColor();
+    for (Colors* model : ListModels()) {
+      for (auto& [id, color] : *model) {
+        if (color == old_color) color = new_color;
+      }
+    }
+    return SendEdit({.filter = MakeColorFilter(old_color),
+                     .patches = {MakeColorPatch(new_color)}},
+                    "updates by filter");
+  }
+
+  Task<> DeleteByFilter() {
+    const int64_t color = ChooseColor();
+    const auto is_match = [&](const auto& row) { return row.second == color; };
+    if (import_.has_value()) {
+      std::erase_if(import_->rows, [&](const auto& row) {
+        if (is_match(row)) import_->matched_ids.insert(row.first);
+        const auto stored = rows_.find(row.first);
+        return is_match(row) || (stored != rows_.end() && is_match(*stored));
+      });
+    }
+    std::erase_if(rows_, is_match);
+    return SendEdit({.filter = MakeColorFilter(color)},
+                    import_.has_value() ? "deletes by filter during an import"
+                                        : "deletes by filter");
+  }
+
+  Task<> SendJobRequest(std::function<Task<absl::Status>(Service&)> send) {
+    (co_await caller_.CallCluster<bool>([send](Service& service,
+                                               MonotonicTime) {
+      return SimulatedCaller::YieldTrueIfOk(send(service));
+    })).IgnoreError();
+  }
+
+  // Creates an import, commits it, or awaits it. Other writes come in between.
+  Task<> AdvanceImport() {
+    if (!import_.has_value()) {
+      const Colors colors = ChooseRows(20);
+      const std::string job_id = co_await caller_.CallUntilSuccess<std::string>(
+          [](Service& service, MonotonicTime) {
+            return service.StartImport(kName);
+          });
+      import_ = {job_id, colors, colors};
+      co_return;
+    }
+    Import& import = *import_;
+    const std::string job_id = import.job_id;
+    if (std::exchange(import.is_committed, true)) {
+      if (co_await caller_.WaitForJob(job_id)) {
+        rows_ = GetPublishedRows();
+        nodes_.CountCoverage("imports");
+      }
+      import_.reset();
+      co_return;
+    }
+    const ImportPart part{job_id, 0, false, MakeRows(import.uploaded_rows)};
+    co_await SendJobRequest(
+        [part](Service& service) { return service.AddImportPart(part); });
+    co_await SendJobRequest([job_id](Service& service) {
+      return service.CommitImport(job_id, {.part_count = 1});
+    });
+  }
+
+  bool MayBePublished() const {
+    return import_.has_value() && import_->is_committed;
+  }
+
+  Colors GetPublishedRows() const {
+    if (!import_.has_value()) return rows_;
+    Colors rows = import_->rows;
+    rows.insert(rows_.begin(), rows_.end());
+    for (const RowId id : import_->matched_ids) rows.erase(id);
+    return rows;
+  }
+
+  void CheckRows(const Colors& actual, std::optional<int64_t> color) {
+    const auto select_matches = [&](Colors rows) {
+      std::erase_if(rows, [&](const auto& row) {
+        return color.has_value() && row.second != color;
+      });
+      return rows;
+    };
+    nodes_.CountCoverage("reads");
+    if (MayBePublished() && actual == select_matches(GetPublishedRows()))
+      return;
+    EXPECT_EQ(actual, select_matches(rows_)) << "after write " << write_count_;
+  }
+
+  // Yields whether the scan succeeded.
+  Task<bool> CheckScan() {
+    const auto page = co_await caller_.CallNode<ScanPage>(
+        nodes_.ChooseMachine(), [](Service& service, MonotonicTime) {
+          return service.ScanRows(kName, {});
+        });
+    if (!page.ok()) co_return false;
+    Colors actual;
+    for (size_t i = 0; i < page->rows.ids.size(); ++i) {
+      AddRow(page->rows.ids[i],
+             GetAttributeRecord(page->rows.attribute_records, i), actual);
+    }
+    CheckRows(actual, std::nullopt);
+    co_return true;
+  }
+
+  // Without attributes and a filter, a search may begin on an older snapshot.
+  Task<> CheckSearch(std::optional<int64_t> color) {
+    std::optional<FilterExpression> filter;
+    if (color.has_value()) filter = MakeColorFilter(*color);
+    const SearchOptions options{.k = kRowCount,
+                                .timeout = 300ms,
+                                .includes_attributes = color.has_value()};
+    const auto results = co_await caller_.CallNode<std::vector<SearchResult>>(
+        nodes_.ChooseMachine(),
+        [options, filter](Service& service, MonotonicTime now) {
+          const std::vector<float> origin(kDimension);
+          return service.Search(
+              kName,
+              {MakeRequestVectors({origin, kDimension}), options, now, filter});
+        });
+    if (!results.ok() || (!color.has_value() && MayBePublished())) co_return;
+    Colors actual;
+    for (size_t i = 0; const Hit& hit : results->front().hits) {
+      if (color.has_value()) {
+        AddRow(hit.id, results->front().attribute_records.at(i++), actual);
+      } else {
+        actual[hit.id] = rows_.contains(hit.id) ? rows_[hit.id] : std::nullopt;
+      }
+    }
+    CheckRows(actual, color);
+  }
+
+  Task<> SendWrite() {
+    const uint64_t choice = random_.GenerateIndex(10);
+    if (choice < 3) return UpsertOrDeleteRows();
+    if (choice < 6) return UpdateByIds();
+    if (choice < 8) return UpdateByFilter();
+    // The effect of a delete depends on whether the import is published.
+    if (choice == 8 && !MayBePublished()) return DeleteByFilter();
+    return AdvanceImport();
+  }
+
+  Task<> RunWriter() {
+    session_id_ = co_await caller_.OpenSession();
+    while (!caller_.IsStopping()) {
+      co_await SendWrite();
+      if (random_.GenerateBool()) continue;
+      co_await CheckSearch(std::nullopt);
+      co_await CheckSearch(ChooseColor());
+      co_await CheckScan();
+      co_await caller_.SleepUpTo(100ms);
+    }
+    while (import_.has_value()) co_await AdvanceImport();
+  }
+
+  // Requests flushes, merges and training.
+  Task<> RunOperator() {
+    while (!caller_.IsStopping()) {
+      const uint64_t choice = random_.GenerateIndex(5);
+      const std::string job_id = co_await caller_.CallUntilSuccess<std::string>(
+          [choice](Service& service, MonotonicTime) {
+            return choice == 0 ? service.StartTraining(kName, 3)
+                               : service.StartCompaction(kName, choice == 1);
+          });
+      if (co_await caller_.WaitForJob(job_id)) nodes_.CountCoverage("jobs");
+      co_await caller_.SleepUpTo(1s);
+    }
+  }
+
+  SimulatedDeployment nodes_;
+  Random& random_ = nodes_.GetRandom();
+  SimulatedCaller caller_{nodes_};
+  SimulatedFaults faults_{nodes_, {}};
+  std::string session_id_;
+  uint64_t write_count_ = 0;
+  Colors rows_;
+  std::optional<Import> import_;
+};
+
+// The parameter is the shard index.
+using EditSimulationTest = testing::TestWithParam<int>;
+INSTANTIATE_TEST_SUITE_P(, EditSimulationTest,
+                         testing::Range(0, kSeedShardCount));
+
+TEST_P(EditSimulationTest, ReadsEqualTheModelUnderRandomFaults) {
+  SimulationCoverage coverage;
+  const bool is_full_run = RunSeeds(
+      kDefaultSeedCount, GetParam(), [&](uint64_t seed, bool is_verbose) {
+        SetMinimumSeverity(is_verbose ? Severity::kInfo : Severity::kFatal);
+        EditRun(seed, coverage).Run();
+      });
+  CheckCoverage(
+      coverage, is_full_run,
+      {"updates by ID", "updates by filter", "deletes by filter",
+       "deletes by filter during an import", "imports", "jobs", "reads"});
+}
+
+}  // namespace
+}  // namespace sivf
