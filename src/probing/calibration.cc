@@ -66,6 +66,11 @@ std::vector<LevelTrial> SelectHardTrials(std::vector<LevelTrial> trials) {
 
 }  // namespace
 
+bool SharesNextTrials(size_t bucket, uint64_t row_count) {
+  return row_count <= kMaxCoarseCalibrationRowCount &&
+         kBucketKs[bucket] < kTypicalK && bucket % 2 == 1;
+}
+
 std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows) {
   size_t count = 0;
   for (size_t rank = 0; rank + kJumpRankCount < rows.size(); ++rank) {

@@ -19,6 +19,16 @@ namespace sivf {
 // duplicates.
 inline constexpr uint32_t kDuplicateSearchK = 256;
 
+// Up to this size, a calibration costs more than precise levels can save. So it
+// measures fewer buckets with fewer queries, and central queries scan all
+// lists.
+inline constexpr uint64_t kMaxCoarseCalibrationRowCount = 10'000;
+
+// Returns whether the trials of the next bucket stand for those of `bucket` in
+// a collection of `row_count` rows. Those of the previous one cover its lower
+// end.
+bool SharesNextTrials(size_t bucket, uint64_t row_count);
+
 struct RowExcess {
   RowId id = 0;
   // This row's distance less that of the query's own row. It can be negative

@@ -9,6 +9,7 @@
 #include "controller/policy/compaction_policy.h"
 #include "controller/policy/shard_policy.h"
 #include "metadata/manifest.h"
+#include "probing/calibration.h"
 
 namespace sivf {
 namespace {
@@ -20,6 +21,9 @@ namespace {
 // cost.
 constexpr uint64_t kMaxQueryCount = 4096;
 constexpr uint64_t kRowsPerQuery = 2500;
+
+// Leaves kMinCalibrationTrialCount trials even if a sample is a fifth smaller.
+constexpr uint64_t kCoarseQueryCount = 320;
 
 // The loss of the scan depends on how many rows of a list share a segment, so a
 // shuffle changes the recall.
@@ -157,6 +161,9 @@ bool IsNearlyExhaustive(const proto::Manifest& manifest,
 
 uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
                                      size_t worker_count) {
+  if (CountUnmarkedRows(manifest) <= kMaxCoarseCalibrationRowCount) {
+    return kCoarseQueryCount;
+  }
   // The first shuffle is about to make this calibration obsolete.
   if (manifest.settings().auto_compaction() &&
       ShardLayout(manifest).GetShards().empty() &&

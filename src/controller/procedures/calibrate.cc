@@ -90,7 +90,10 @@ CalibrationResult MeasureLevels(const Scope& scope,
     fitted.typical_probe_count = InterpolateProbeCount(
         typical_trials, fitted.stored_row_levels[FindBucket(kTypicalK)]);
   }
-  if (IsNearlyExhaustive(manifest, fitted.typical_probe_count)) means = {};
+  if (row_count <= kMaxCoarseCalibrationRowCount ||
+      IsNearlyExhaustive(manifest, fitted.typical_probe_count)) {
+    means = {};
+  }
   fitted.central_levels.resize(kBucketKs.size(),
                                means.empty() ? kAllListsLevel : 0);
   // The innermost group needs the most lists, and may spare the others.

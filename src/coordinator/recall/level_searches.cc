@@ -268,10 +268,18 @@ Task<absl::StatusOr<CalibrationTrials>> RunCalibrationTrials(
   SIVF_CO_RETURN_IF_ERROR(co_await measurement.FindNeighbors());
   CalibrationTrials trials;
   TaskGroup buckets(context.loop);
-  for (size_t bucket = 0; bucket <= FindBucket(batch.max_k); ++bucket) {
+  const uint64_t row_count = scope.layout->GetRowCount();
+  const size_t last_bucket = FindBucket(batch.max_k);
+  for (size_t bucket = 0; bucket <= last_bucket; ++bucket) {
+    if (SharesNextTrials(bucket, row_count)) continue;
     buckets.Start(measurement.MeasureBucket(bucket, trials));
   }
   SIVF_CO_RETURN_IF_ERROR(co_await buckets.Join());
+  for (size_t bucket = 0; bucket < last_bucket; ++bucket) {
+    if (!SharesNextTrials(bucket, row_count)) continue;
+    trials.unseen_items[bucket] = trials.unseen_items[bucket + 1];
+    trials.further_views[bucket] = trials.further_views[bucket + 1];
+  }
   co_return trials;
 }
 
