@@ -195,6 +195,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [removed-old-node-serves-diverged-state](bug-removed-old-node-serves-diverged-state.md),
 [replaced-process-during-upgrade](bug-replaced-process-during-upgrade.md),
 [restore-fails-over-to-old-release](bug-restore-fails-over-to-old-release.md),
+[row-codes-discard-views](bug-row-codes-discard-views.md),
 [rollback-reverts-state-of-first-release](bug-rollback-reverts-state-of-first-release.md),
 [starting-node-skips-upgrade-check](bug-starting-node-skips-upgrade-check.md),
 [state-limits-off-during-upgrade](bug-state-limits-off-during-upgrade.md),

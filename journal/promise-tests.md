@@ -86,7 +86,7 @@ tests of the production classes in the simulation.
 | Predicted thresholds and reused rounds of a filtered search change no answer. | `DETERMINISM`, `PredictedThresholdsChangeNoResultUnderRandomFaults`, `test_filters.py` |
 | Seed rounds, predicted thresholds and hedges change no answer on 8 to 40 nodes. | `LargeClusterSimulationTest` |
 | Default searches reach `target_recall`, with any filter and `k`, also for rows unlike the trained ones. | `test_recall_suite.py`, `test_recall.py`, `test_recall_at_any_k.py`, `test_recall_of_unlike_queries.py`, `test_drift.py` and `test_queries_of_an_absent_category_reach_target_recall`, without faults |
-| Quantization loses under 1% of the true neighbors in the probed lists, also among near duplicates. | `QuantizationLosesUnderOnePercentOfRecall`, `ItemViewTest`, `bench/measure_recall.py --compare all-lists` |
+| Quantization loses under 1% of the true neighbors in the probed lists, also among near duplicates. | `QuantizationLosesUnderOnePercentOfRecall`, `LowerBoundTest`, `bench/measure_recall.py --compare all-lists` |
 | Audits of real queries restore the recall of each class of search, and the measured recall is that of all nodes' queries. | `test_recall_of_unlike_queries.py`, `MeasuredRecallTest`, `RecallPolicyTest`, `test_recall_of_filtered_searches_is_shown_on_another_node` |
 | Segments of versions 1 and 2 are searched together. | `IsScannedBesideVersionOneInAnyOrder` |
 | Projected codes survive rewrites and lost disks. | `static_load.py`, `test_projected_load.py` |

@@ -20,7 +20,14 @@ constexpr EffortLevel kMinToleranceLevel = 14;
 // The margins of the levels 0 and kAllListsLevel. They reach their defaults at
 // kMaxEstimatedLevel. See journal/scan-margins.md.
 constexpr ScanMargins kMinMargins = {1, 0.8, 0.6};
-constexpr ScanMargins kMaxMargins = {1.5, 1.5, 1.5};
+constexpr ScanMargins kMaxMargins = {1.5, 4, 2.5};
+
+// Trained codes omit the weakest axes, and their bounds assume that a query is
+// unrelated to the row along those. Another view of the row's item is not. A
+// level is measured against such queries, and the other searches need these
+// margins. See journal/bug-row-codes-discard-views.md.
+constexpr ScanMargins kUnmeasuredMargins = {1, kMaxMargins.row,
+                                            kMaxMargins.refinement};
 
 // Up to this size, the scan is a small part of a search's cost.
 constexpr uint64_t kMaxWideMarginRowCount = 50'000;
@@ -132,14 +139,17 @@ ScanMargins GetSafeMargins(QueryType type, uint64_t row_count) {
 }
 
 ScanMargins GetExplicitMargins(QueryType type, uint64_t row_count, uint32_t k) {
-  const ScanMargins margins = GetSafeMargins(type, row_count);
+  const ScanMargins margins =
+      SelectWiderMargins(GetSafeMargins(type, row_count), kUnmeasuredMargins);
   return k > kMaxWideMarginK ? margins
                              : SelectWiderMargins(margins, kWideMargins);
 }
 
 ScanMargins GetReferenceMargins(QueryType type, uint64_t row_count) {
-  constexpr float kFactor = 2;
-  return {kFactor * GetSafeMargins(type, row_count).list, kFactor, kFactor};
+  constexpr float kListFactor = 2;
+  return SelectWiderMargins(
+      {.list = kListFactor * GetSafeMargins(type, row_count).list},
+      kUnmeasuredMargins);
 }
 
 size_t FindBucket(double k) {

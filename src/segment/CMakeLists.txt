@@ -1,2 +1,2 @@
 sivf_add_module(segment DEPENDS sivf_attributes sivf_codec sivf_routing
-                TEST_DEPENDS sivf_datasets sivf_simulation)
+                TEST_DEPENDS sivf_datasets sivf_probing sivf_simulation)

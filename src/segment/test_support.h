@@ -126,6 +126,7 @@ struct TestSearch : RowFilter {
       queries.push_back(
           {vectors.GetRow(i),
            std::span(list_ids).subspan(i * list_count, list_count), &tops[i]});
+      queries.back().margins = margins;
     }
     const std::span<const SegmentPointer> all_segments = segments;
     while (!segments.empty()) {
@@ -158,6 +159,7 @@ struct TestSearch : RowFilter {
   size_t k = 50;
   Precision precision = Precision::kQuantized;
   size_t probe_count = SIZE_MAX;
+  ScanMargins margins;
   std::vector<double> max_keys;  // By query, or empty.
   size_t queries_per_call = SIZE_MAX;
   size_t segments_per_call = SIZE_MAX;
@@ -172,8 +174,10 @@ struct TestSearch : RowFilter {
 
 // Returns the recall of a quantized scan of all lists.
 inline double MeasureRecall(std::span<const SegmentPointer> segments,
-                            const RowBatch& queries, size_t k) {
+                            const RowBatch& queries, size_t k,
+                            const ScanMargins& margins = {}) {
   TestSearch search;
+  search.margins = margins;
   search.k = k;
   const Results actual = search.Run(segments, queries.GetVectors()).value();
   search.precision = Precision::kExact;
