@@ -16,6 +16,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Row liveness on a worker](row-liveness.md): which rows of an immutable segment a snapshot sees.
 - [Attributes and filters](filters.md): attribute columns and filtered scans.
 - [Array attributes, count and scan](array-attributes.md): tags, added attributes, counts and pages.
+- [Updates and writes by filter](attribute-updates.md): an edit history, overlays, and folds without vectors.
 - [Search by ID, groups and cursors](search-options.md): by-ID, grouped and paged searches on top of plain ones.
 
 ## Routing, training and the tail

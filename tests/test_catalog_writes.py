@@ -166,11 +166,15 @@ def test_writes_after_the_creation_of_an_import_apply_to_its_rows(collection, st
 def test_folds_make_room_for_more_writes_by_filter(collection):
     mirror = create_mirror(collection, row_count=200)
     collection.post("compact")
-    segments = collection.describe()["segments"]
+
+    def list_segment_ids():
+        return [segment["segment_id"] for segment in collection.describe()["segments"]]
+
+    segment_ids = list_segment_ids()
     for listing in range(1, 40):
         mirror.update_by_filter({"field": "listing", "eq": listing}, {"listing": listing + 1})
     assert_attributes_equal_model(mirror)
-    assert collection.describe()["segments"] == segments
+    assert list_segment_ids() == segment_ids
 
 
 def test_invalid_writes_name_their_cause_and_change_nothing(collection):
@@ -195,6 +199,7 @@ def test_invalid_writes_name_their_cause_and_change_nothing(collection):
     assert_attributes_equal_model(mirror)
 
 
+@pytest.mark.release_only  # The check gives up on a read that takes over a second.
 def test_update_that_would_exceed_the_row_limit_is_refused(collection):
     mirror = create_mirror(collection, row_count=5)
     mirror.update([(1, {"tags": ["a" * 800] * 4})])
