@@ -48,7 +48,7 @@ With the real codes, `embedding`, 110 lists, row and refinement margins 0.8 and 
 | Rows, `cosine` | 47,700 | 36,300 | 30,800 | 25,200 |
 | Loss, `cosine` | 1.2% | 1.5% | 1.9% | 2.6% |
 
-Hence 1.14 for a loss of 2%, and 0.048 more per halving. The effort level sets the loss to 0.4 of its accepted miss. Under
+Hence 1.14 for a loss of 2%, and 0.048 more per halving. The effort level sets the loss to 0.2 of its accepted miss ([why not 0.4](scan-margins.md)). Under
 `cosine` the routing distance is to a centroid of length 1, so each local list converts the cutoff by its center's length.
 
 The cutoff assumes that the hits lie as near as those of stored rows. So filters, `dot`, unusual queries, small collections

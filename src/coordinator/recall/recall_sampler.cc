@@ -23,9 +23,9 @@ constexpr Duration kAuditTimeout = 30s;
 constexpr uint64_t kMaxRunningAuditCount = 4;
 constexpr uint64_t kMaxSampleBytes = uint64_t{32} << 20;
 
-// Of the searches' CPU time, or while a class is unaudited or suspect, of the
-// node's query threads. The rest of the promised 5% covers the work that is
-// estimated instead of measured.
+// Of the node's query threads, or for a stable class, of the searches' CPU
+// time. The rest of the promised 5% covers the work that is estimated instead
+// of measured.
 constexpr double kCpuShare = 0.04;
 
 // A stable class only needs to reveal a change of its queries, so it gets fewer
@@ -174,12 +174,9 @@ Task<> RecallSampler::RunTurn(Collection& collection, Reservoirs reservoirs,
     const bool is_suspect = schedule.IsSuspect(class_index);
     const bool is_stable =
         !is_suspect && IsClassStable(collection.GetId(), class_index);
-    // The others must be audited within a minute, at any rate of searches.
-    const bool is_confirmed =
-        !is_suspect && GetEffortLevels(*collection.GetLatestSnapshot().manifest)
-                           .IsAudited(SearchClass::FromIndex(class_index));
-    const double cost_factor = (is_stable ? kStableCostFactor : 1) *
-                               (is_confirmed ? idle_cost_factor : 1);
+    // The others must settle their levels soon, at any rate of searches.
+    const double cost_factor =
+        is_stable ? kStableCostFactor * idle_cost_factor : 1;
     const size_t count = schedule.GetQueryCount(class_index, reservoirs.size());
     auto [queries, weight] = reservoir.TakeSample(
         is_stable ? std::min(count, kStableQueryCount) : count);
