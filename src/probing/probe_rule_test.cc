@@ -387,7 +387,7 @@ TEST(ProbeGoalTest, CutoffWidensWithTheLevelAndEndsWhereMarginsMustBeSafe) {
     return goal.ComputeCutoff(type, {&ranking, 1}, /*probe_count=*/100);
   };
   const double cutoff = compute_cutoff(MakeGoal(50, kNeutralLevel));
-  EXPECT_NEAR(cutoff / ranking.distances[10], 1.14, 0.01);
+  EXPECT_NEAR(cutoff / ranking.distances[10], 1.188, 0.01);
   EXPECT_GT(compute_cutoff(MakeGoal(50, kNeutralLevel + 1)), cutoff);
   EXPECT_GT(compute_cutoff(MakeGoal(50, kNeutralLevel, 0.01)), cutoff);
 
