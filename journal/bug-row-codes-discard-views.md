@@ -11,7 +11,7 @@ by scanning all lists. An untrained codec lost nothing.
 unrelated rows, so the omitted part counts as noise. Another view of the item shares exactly that part. Its estimate is then too high by
 twice the omitted energy, which was up to four widths. The refinement code has the same bias, but less of it.
 
-**Fix.** A search with an explicit `nprobe`, and the reference of calibration and audits, use the row margin 4 and the refinement margin 2.5.
+**Fix.** A search with an explicit `nprobe`, and the reference of calibration and audits, use the row margin 4 and the refinement margin 3.
 The levels above 22 rise to the same values. Levels up to 22 are unchanged, since they are measured against that reference.
 
 Recall in all lists of one segment, 12,000 × 768, 150 queries, and CPU time of a scan of 16 of 60 lists of 60,000 `embedding` rows
@@ -25,7 +25,8 @@ Recall in all lists of one segment, 12,000 × 768, 150 queries, and CPU time of 
 | 3, 1.5 | 0.982 | 0.995 | 0.958 | 363, 418 |
 | 4, 2 | 0.996 | 0.999 | 0.991 | 527, 533 |
 
-Wider list margins gained nothing. Subtracting the omitted energy in the encoder would remove the bias itself. It was not built, since
+On 100,000 rows at `k` = 12, the margins 4 and 2.5 gave 0.989, and 4 and 3 gave 0.999. Wider list margins gained nothing.
+Subtracting the omitted energy in the encoder would remove the bias itself. It was not built, since
 every search on every dataset would then refine more rows.
 
 **Cost.** The scan of an explicit `nprobe` takes about 2.5 times as long, and that of a reference twice.

@@ -20,7 +20,7 @@ constexpr EffortLevel kMinToleranceLevel = 14;
 // The margins of the levels 0 and kAllListsLevel. They reach their defaults at
 // kMaxEstimatedLevel. See journal/scan-margins.md.
 constexpr ScanMargins kMinMargins = {1, 0.8, 0.6};
-constexpr ScanMargins kMaxMargins = {1.5, 4, 2.5};
+constexpr ScanMargins kMaxMargins = {1.5, 4, 3};
 
 // Trained codes omit the weakest axes, and their bounds assume that a query is
 // unrelated to the row along those. Another view of the row's item is not. A
