@@ -26,24 +26,46 @@ SIVF_INLINE void SpecializeWordCount(size_t word_count, const Body& body) {
   }
 }
 
-// Calls `body(index)` for the blocks in [begin, end), and prefetches ahead.
+// Starts loading a line into the L2 cache, which can have about three times as
+// many misses in flight as the L1 cache.
+SIVF_INLINE void PrefetchToL2(const void* address) {
+  __builtin_prefetch(address, /*rw=*/0, /*locality=*/2);
+}
+
+// Calls `body(index, prefetch_next)` for the blocks in [begin, end). `body`
+// calls `prefetch_next()` once for each word after the first `factor_count`,
+// which loads a word of a distant block into the L2 cache, and one of a near
+// block into the L1 cache. A burst of prefetches would instead stall until its
+// misses have buffers, and no arithmetic would overlap that.
 template <typename Block, typename Body>
 SIVF_INLINE void VisitBlocks(const Block* blocks, size_t begin, size_t end,
-                             size_t word_count, const Body& body) {
-  const auto prefetch_block = [&](const Block& block) SIVF_INLINE_LAMBDA {
-    for (size_t w = 0; w < word_count; ++w) {
-      __builtin_prefetch(block.words + w * block.size);
-    }
-    __builtin_prefetch(block.words + word_count * block.size - 1);
-  };
+                             size_t word_count, size_t factor_count,
+                             const Body& body) {
   constexpr size_t kPrefetchLineCount = 80;
+  constexpr size_t kNearDistance = 2;
   const size_t distance = kPrefetchLineCount / word_count + 1;
   for (size_t i = begin; i < std::min(end, begin + distance); ++i) {
-    prefetch_block(blocks[i]);
+    for (size_t w = 0; w < word_count; ++w) {
+      PrefetchToL2(blocks[i].words + w * blocks[i].size);
+    }
+    PrefetchToL2(blocks[i].words + word_count * blocks[i].size - 1);
   }
   for (size_t i = begin; i < end; ++i) {
-    prefetch_block(blocks[std::min(i + distance, end - 1)]);
-    body(i);
+    const Block& distant = blocks[std::min(i + distance, end - 1)];
+    const Block& near = blocks[std::min(i + kNearDistance, end - 1)];
+    const uint32_t* distant_words = distant.words;
+    const uint32_t* near_words = near.words;
+    const size_t distant_size = distant.size;
+    const size_t near_size = near.size;
+    const auto prefetch_next = [&]() SIVF_INLINE_LAMBDA {
+      PrefetchToL2(distant_words);
+      __builtin_prefetch(near_words);
+      distant_words += distant_size;
+      near_words += near_size;
+    };
+    for (size_t w = 0; w < factor_count; ++w) prefetch_next();
+    body(i, prefetch_next);
+    PrefetchToL2(distant_words - 1);
   }
 }
 

@@ -37,10 +37,10 @@ struct ScalarKernels {
   }
 
   // Sets lane i of `sums` to the sum of the weighted entries of the code whose
-  // word w is words[w * stride + i].
+  // word w is words[w * stride + i]. May call `prefetch_next()` once per word.
   static void SumTableEntries(const uint32_t* words, size_t stride,
                               size_t word_count, const CodeTable& table,
-                              Int32x16& sums) {
+                              Int32x16& sums, auto&& /*prefetch_next*/) {
     for (size_t i = 0; i < kBlockCodeCount; ++i) {
       int32_t sum = 0;
       for (size_t w = 0; w < word_count; ++w) {
@@ -129,13 +129,15 @@ struct Avx2Kernels {
   SIVF_TARGET_AVX2 static void SumTableEntries(const uint32_t* words,
                                                size_t stride, size_t word_count,
                                                const CodeTable& table,
-                                               Int32x16& sums) {
+                                               Int32x16& sums,
+                                               auto&& prefetch_next) {
     const __m256i nibble_mask = _mm256_set1_epi8(15);
     const int8_t* entries = table.entries.data();
     // Of the codes 0 to 7 and 8 to 15, as int16, for half of the nibbles each.
     __m256i first_sums = {};
     __m256i last_sums = {};
     for (size_t w = 0; w < word_count; ++w) {
+      prefetch_next();
       const __m256i first = TransposeBytes(words);
       const __m256i last = TransposeBytes(words + 8);
       const __m256i weight = _mm256_set1_epi32(table.weights[w]);
@@ -206,17 +208,16 @@ struct Avx512Kernels {
     return __builtin_reduce_add(sums);
   }
 
-  SIVF_TARGET_AVX512 static void SumTableEntries(const uint32_t* words,
-                                                 size_t stride,
-                                                 size_t word_count,
-                                                 const CodeTable& table,
-                                                 Int32x16& sums) {
+  SIVF_TARGET_AVX512 static void SumTableEntries(
+      const uint32_t* words, size_t stride, size_t word_count,
+      const CodeTable& table, Int32x16& sums, auto&& prefetch_next) {
     const __m512i nibble_mask = _mm512_set1_epi8(15);
     const __m512i byte_offsets = _mm512_set1_epi32(0x30201000);
     const int8_t* entries = table.entries.data();
     __m512i low_sums = {};
     __m512i high_sums = {};
     for (size_t w = 0; w < word_count; ++w) {
+      prefetch_next();
       const __m512i codes = _mm512_loadu_si512(words);
       const __m512i weight = _mm512_set1_epi32(table.weights[w]);
       const __m512i low = (codes & nibble_mask) | byte_offsets;

@@ -331,6 +331,7 @@ void CodeScan::ScanFineBlocks() {
   ReserveElements(fine_.bounds, fine_.GetSlotCount());
   ReserveElements(fine_scores_, fine_.GetSlotCount());
   RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
+    constexpr size_t kFactorCount = CodeSizes::kFineFactorCount;
     const CodeTable& table = query_->fine_table_;
     const size_t word_count = query_->codec_->GetSizes().fine_word_count;
     const Block* const blocks = fine_.blocks.data();
@@ -341,13 +342,13 @@ void CodeScan::ScanFineBlocks() {
         2 * query_->codec_->GetParts().basis.GetProductError();
     VisitBlocks(
         blocks, fine_.scanned_count, fine_.block_count, word_count,
-        [&](size_t index) SIVF_INLINE_LAMBDA {
+        kFactorCount,
+        [&](size_t index, const auto& prefetch_next) SIVF_INLINE_LAMBDA {
           const Block block = blocks[index];
-          constexpr size_t kFactorCount = CodeSizes::kFineFactorCount;
           Int32x16 sums;
           Kernels::SumTableEntries(block.words + kFactorCount * block.size,
                                    block.size, word_count - kFactorCount, table,
-                                   sums);
+                                   sums, prefetch_next);
           const auto factors = LoadLanes<Int32x16>(block.words);
           const auto extents = LoadLanes<Int32x16>(block.words + block.size);
           const Float32x16 reaches = UnpackLengths(LoadLanes<Int32x16>(
@@ -411,11 +412,13 @@ void CodeScan::ScanRowBlocks() {
 
     const auto scan_blocks = [&](auto word_count) SIVF_INLINE_LAMBDA {
       VisitBlocks(
-          blocks, begin, end, word_count, [&](size_t index) SIVF_INLINE_LAMBDA {
+          blocks, begin, end, word_count, CodeSizes::kRowFactorCount,
+          [&](size_t index, const auto& prefetch_next) SIVF_INLINE_LAMBDA {
             const Block block = blocks[index];
             Int32x16 sums;
             Kernels::SumTableEntries(block.words + block.size, block.size,
-                                     word_count - 1, table, sums);
+                                     word_count - 1, table, sums,
+                                     prefetch_next);
             const auto factors = LoadLanes<Int32x16>(block.words);
             const Float32x16 products =
                 ConvertToFloats(sums) * step +
@@ -508,7 +511,7 @@ void CodeScan::ApplyRefinements(size_t first) {
         Int32x16 sums;
         Kernels::SumTableEntries(block + kFactorCount * kBlockCodeCount,
                                  kBlockCodeCount, word_count - kFactorCount,
-                                 table, sums);
+                                 table, sums, [] {});
         const auto factors = LoadLanes<Int32x16>(block);
         const auto scales = LoadLanes<Int32x16>(block + kBlockCodeCount);
         const Float32x16 first_scales = UnpackHighScales(scales);
