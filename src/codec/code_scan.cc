@@ -18,7 +18,8 @@ namespace {
 constexpr float kInfinity = std::numeric_limits<float>::infinity();
 // Arrays have this many elements after those in use.
 constexpr size_t kSpareCount = 64;
-constexpr size_t kPrefetchRecordCount = 32;
+constexpr size_t kPrefetchRecordCount = 16;
+constexpr size_t kLineWordCount = kCacheLineByteCount / sizeof(uint32_t);
 constexpr size_t kPrefetchCenterCount = 4;
 
 // The first round of Advance expands this many local lists, and this many fine
@@ -478,8 +479,9 @@ void CodeScan::RefineRows(size_t first_block, float limit) {
     const uint32_t* const record =
         sections_[block.list_index].refinements +
         (block.first_row + slot % kBlockCodeCount) * word_count;
-    if (i < kPrefetchRecordCount) {
-      PrefetchBytes(record, word_count * sizeof(uint32_t));
+    // The size of a record divides that of a line, or is a multiple of it.
+    for (size_t w = 0; w < word_count; w += kLineWordCount) {
+      PrefetchToL2(record + w);
     }
     refined_slots_[first + i] = slot;
     records_[first + i] = record;
@@ -502,8 +504,9 @@ void CodeScan::ApplyRefinements(size_t first) {
     const auto refine_rows = [&](auto word_count) SIVF_INLINE_LAMBDA {
       for (size_t i = first; i < refined_count_; i += kBlockCodeCount) {
         for (size_t j = 0; j < kBlockCodeCount; ++j) {
-          PrefetchBytes(records_[i + j + kPrefetchRecordCount],
-                        word_count * sizeof(uint32_t));
+          for (size_t w = 0; w < word_count; w += kLineWordCount) {
+            __builtin_prefetch(records_[i + j + kPrefetchRecordCount] + w);
+          }
         }
         alignas(kCacheLineByteCount) uint32_t
             block[(kMaxCodeWordCount + kFactorCount) * kBlockCodeCount];
