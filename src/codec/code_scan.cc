@@ -1,6 +1,7 @@
 #include "codec/code_scan.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <limits>
 #include <utility>
@@ -33,6 +34,13 @@ constexpr float kLowestBlockFactor = 1.25F;
 // A bound rises by this times what its fine list's score exceeds the cutoff.
 constexpr float kCutoffSlope = 8;
 constexpr size_t kMaxRank = size_t{1} << 32;
+
+// Element i has the low i bits set.
+constexpr auto kLaneMasks = [] {
+  std::array<uint16_t, kBlockCodeCount + 1> masks = {};
+  for (size_t i = 0; i < masks.size(); ++i) masks[i] = (1 << i) - 1;
+  return masks;
+}();
 
 template <typename Vector>
 SIVF_INLINE void ReserveElements(Vector& vector, size_t count) {
@@ -80,6 +88,7 @@ void CodeScan::Start(const PreparedQuery& query, const ScanMargins& margins,
   margins_ = margins;
   margins_.list *= GetListWidthFactor(k);
   lists_ = lists;
+  row_word_count_ = query.codec_->GetSizes().row_word_count;
   rank_ = k;
   refined_limit_ = -kInfinity;
   work_ = {};
@@ -162,55 +171,49 @@ void CodeScan::ScoreCenters() {
     if (local.list != nullptr) continue;
     const auto& header =
         *reinterpret_cast<const ListHeader*>(lists_[local.list_index].codes);
-    AddRowBlocks(local.list_index, 0, header.row_count, local.score,
-                 std::numeric_limits<float>::lowest(), header.row_width);
+    AddRowBlocks({local.score, std::numeric_limits<float>::lowest(),
+                  local.list_index, header.row_width},
+                 0, header.row_count);
   }
 }
 
-SIVF_INLINE void CodeScan::AddRowBlocks(uint32_t list_index, uint32_t first_row,
-                                        uint32_t row_count, float parent_score,
-                                        float parent_bound, float row_width) {
-  const ScannedList& list = lists_[list_index];
-  const size_t word_count = query_->codec_->GetSizes().row_word_count;
+SIVF_INLINE void CodeScan::AddRowBlocks(Parent parent, uint32_t first_row,
+                                        uint32_t row_count) {
+  const ScannedList& list = lists_[parent.list_index];
+  const size_t stride = kBlockCodeCount * row_word_count_;
   const uint32_t* const words =
-      sections_[list_index].row_codes + first_row * word_count;
-  ReserveElements(rows_.blocks,
-                  rows_.block_count + row_count / kBlockCodeCount);
-  Block* blocks = &rows_.blocks[rows_.block_count];
-  const auto create_block = [&](uint32_t begin) SIVF_INLINE_LAMBDA {
-    const uint32_t size =
-        std::min<uint32_t>(kBlockCodeCount, row_count - begin);
-    return Block{words + std::min(begin, row_count) * word_count,
-                 parent_score,
-                 parent_bound,
-                 list_index,
-                 first_row + begin,
-                 row_width,
-                 static_cast<uint16_t>(size),
-                 static_cast<uint16_t>((1 << size) - 1)};
+      sections_[parent.list_index].row_codes + first_row * row_word_count_;
+  const size_t last = (row_count - 1) / kBlockCodeCount;
+  ReserveElements(rows_.blocks, rows_.block_count + last);
+  Block* const blocks = &rows_.blocks[rows_.block_count];
+  const auto write_block = [&](size_t i) SIVF_INLINE_LAMBDA {
+    blocks[i] = {parent, words + std::min(i, last) * stride,
+                 static_cast<uint32_t>(first_row + i * kBlockCodeCount),
+                 kBlockCodeCount, kLaneMasks[kBlockCodeCount]};
   };
-  if (list.row_mask != nullptr) {
-    for (uint32_t begin = 0; begin < row_count; begin += kBlockCodeCount) {
-      *blocks = create_block(begin);
-      blocks->lane_mask = GetLaneMask(
-          list.row_mask, list.first_position + blocks->first_row, blocks->size);
-      work_.row_code_count += std::popcount(blocks->lane_mask);
-      blocks += blocks->lane_mask != 0 ? 1 : 0;
-    }
-    rows_.block_count = blocks - rows_.blocks.data();
+  // Writing the first blocks unconditionally avoids a mispredicted branch.
+  constexpr size_t kUnconditionalCount = 4;
+#pragma unroll
+  for (size_t i = 0; i < kUnconditionalCount; ++i) write_block(i);
+#pragma nounroll
+  for (size_t i = kUnconditionalCount; i <= last; ++i) write_block(i);
+  const size_t last_size = row_count - last * kBlockCodeCount;
+  blocks[last].size = last_size;
+  blocks[last].lane_mask = kLaneMasks[last_size];
+  if (list.row_mask == nullptr) {
+    rows_.block_count += last + 1;
+    work_.row_code_count += row_count;
     return;
   }
-  // Writing the first blocks unconditionally avoids a mispredicted branch.
-  constexpr uint32_t kUnconditionalCount = 4;
-#pragma unroll
-  for (uint32_t i = 0; i < kUnconditionalCount; ++i) {
-    blocks[i] = create_block(i * kBlockCodeCount);
+  size_t marked_count = 0;
+  for (Block block : std::span(blocks, last + 1)) {
+    block.lane_mask = GetLaneMask(
+        list.row_mask, list.first_position + block.first_row, block.size);
+    work_.row_code_count += std::popcount(block.lane_mask);
+    blocks[marked_count] = block;
+    marked_count += block.lane_mask != 0 ? 1 : 0;
   }
-  for (uint32_t i = kUnconditionalCount; i * kBlockCodeCount < row_count; ++i) {
-    blocks[i] = create_block(i * kBlockCodeCount);
-  }
-  rows_.block_count += (row_count + kBlockCodeCount - 1) / kBlockCodeCount;
-  work_.row_code_count += row_count;
+  rows_.block_count += marked_count;
 }
 
 std::span<const CodeCandidate> CodeScan::TakeCandidates(double threshold) {
@@ -228,8 +231,8 @@ std::span<const CodeCandidate> CodeScan::TakeCandidates(double threshold) {
     const uint32_t slot = refined_slots_[slots_[i]];
     const Block& block = rows_.blocks[slot / kBlockCodeCount];
     candidates_[i] = {
-        block.list_index,
-        static_cast<uint32_t>(lists_[block.list_index].first_position +
+        block.parent.list_index,
+        static_cast<uint32_t>(lists_[block.parent.list_index].first_position +
                               block.first_row + slot % kBlockCodeCount),
         scale.ToDistance(std::exchange(bounds_[slots_[i]], kInfinity))};
   }
@@ -304,7 +307,7 @@ bool CodeScan::ExpandLocalLists(float limit, size_t max_count) {
     for (uint32_t i = 0; i < list->fine_count; i += kBlockCodeCount) {
       const auto size =
           std::min<uint32_t>(kBlockCodeCount, list->fine_count - i);
-      uint32_t lane_mask = (1 << size) - 1;
+      uint32_t lane_mask = kLaneMasks[size];
       if (const ScannedList& parent = lists_[list_index];
           parent.has_sparse_mask) {
         lane_mask = FindMarkedFineLists(
@@ -313,14 +316,12 @@ bool CodeScan::ExpandLocalLists(float limit, size_t max_count) {
         if (lane_mask == 0) continue;
       }
       fine_cutoffs_.push_back(cutoff);
-      fine_.blocks[fine_.block_count++] = {words + i * word_count,
-                                           score,
-                                           bound,
-                                           list_index,
-                                           list->first_row,
-                                           list->row_width,
-                                           static_cast<uint16_t>(size),
-                                           static_cast<uint16_t>(lane_mask)};
+      fine_.blocks[fine_.block_count++] = {
+          {score, bound, list_index, list->row_width},
+          words + i * word_count,
+          list->first_row,
+          static_cast<uint16_t>(size),
+          static_cast<uint16_t>(lane_mask)};
     }
     work_.fine_code_count += list->fine_count;
   }
@@ -331,6 +332,7 @@ bool CodeScan::ExpandLocalLists(float limit, size_t max_count) {
 void CodeScan::ScanFineBlocks() {
   ReserveElements(fine_.bounds, fine_.GetSlotCount());
   ReserveElements(fine_scores_, fine_.GetSlotCount());
+  ReserveElements(fine_row_words_, fine_.GetSlotCount());
   RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
     constexpr size_t kFactorCount = CodeSizes::kFineFactorCount;
     const CodeTable& table = query_->fine_table_;
@@ -352,11 +354,13 @@ void CodeScan::ScanFineBlocks() {
                                    sums, prefetch_next);
           const auto factors = LoadLanes<Int32x16>(block.words);
           const auto extents = LoadLanes<Int32x16>(block.words + block.size);
-          const Float32x16 reaches = UnpackLengths(LoadLanes<Int32x16>(
-              block.words + kFineRowsWordIndex * block.size));
+          const auto row_words = LoadLanes<Int32x16>(
+              block.words + kFineRowsWordIndex * block.size);
+          StoreLanes(&fine_row_words_[index * kBlockCodeCount], row_words);
+          const Float32x16 reaches = UnpackLengths(row_words);
           const Float32x16 scales = UnpackLengths(factors);
           const Float32x16 estimate =
-              (UnpackTerms(factors) + block.parent_score) -
+              (UnpackTerms(factors) + block.parent.score) -
               scales * (ConvertToFloats(sums) * (2 * table.step));
           const Float32x16 distance =
               ComputeRoots(estimate + scales * (2 * table.error));
@@ -373,7 +377,7 @@ void CodeScan::ScanFineBlocks() {
                       Float32x16{});
           GetLanes(scores + index * kBlockCodeCount) = score;
           GetLanes(bounds + index * kBlockCodeCount) =
-              MaskBounds(bound, block.parent_bound, block.lane_mask);
+              MaskBounds(bound, block.parent.bound, block.lane_mask);
         });
   });
   fine_.scanned_count = fine_.block_count;
@@ -385,11 +389,11 @@ bool CodeScan::ExpandFineLists(float limit, size_t max_count) {
       fine_.bounds.data(), fine_.GetSlotCount(), limit, max_count, is_complete);
   for (const uint32_t slot : std::span(slots_).first(count)) {
     const Block& block = fine_.blocks[slot / kBlockCodeCount];
-    const auto rows = FineListRows::Unpack(
-        block.words[kFineRowsWordIndex * block.size + slot % kBlockCodeCount]);
-    AddRowBlocks(block.list_index, block.first_row + rows.first_row,
-                 rows.row_count, fine_scores_[slot],
-                 std::exchange(fine_.bounds[slot], kInfinity), block.row_width);
+    const auto rows = FineListRows::Unpack(fine_row_words_[slot]);
+    AddRowBlocks(
+        {fine_scores_[slot], std::exchange(fine_.bounds[slot], kInfinity),
+         block.parent.list_index, block.parent.row_width},
+        block.first_row + rows.first_row, rows.row_count);
   }
   if (rows_.scanned_count < rows_.block_count) ScanRowBlocks();
   return is_complete;
@@ -423,21 +427,20 @@ void CodeScan::ScanRowBlocks() {
             const auto factors = LoadLanes<Int32x16>(block.words);
             const Float32x16 products =
                 ConvertToFloats(sums) * step +
-                (margin * block.row_width *
-                     std::sqrt(std::max(block.parent_score, 0.0F)) +
+                (margin * block.parent.row_width *
+                     std::sqrt(std::max(block.parent.score, 0.0F)) +
                  error);
             const Float32x16 bound =
-                MaskBounds((UnpackTerms(factors) + block.parent_score) -
+                MaskBounds((UnpackTerms(factors) + block.parent.score) -
                                UnpackLengths(factors) * products,
-                           block.parent_bound, block.lane_mask);
+                           block.parent.bound, block.lane_mask);
             GetLanes(bounds + index * kBlockCodeCount) = bound;
             minima[index] = FindMinimum(bound);
             StoreLanes(halved_sums + index * kBlockCodeCount,
                        __builtin_convertvector(sums >> 1, Lanes<int16_t>));
           });
     };
-    SpecializeWordCount<6, 8>(query_->codec_->GetSizes().row_word_count,
-                              scan_blocks);
+    SpecializeWordCount<6, 8>(row_word_count_, scan_blocks);
   });
   std::fill_n(&row_minima_[end], kFloatLaneCount, kInfinity);
   rows_.scanned_count = end;
@@ -477,7 +480,7 @@ void CodeScan::RefineRows(size_t first_block, float limit) {
     const uint32_t slot = row_slots_[i];
     const Block& block = rows_.blocks[slot / kBlockCodeCount];
     const uint32_t* const record =
-        sections_[block.list_index].refinements +
+        sections_[block.parent.list_index].refinements +
         (block.first_row + slot % kBlockCodeCount) * word_count;
     // The size of a record divides that of a line, or is a multiple of it.
     for (size_t w = 0; w < word_count; w += kLineWordCount) {
@@ -485,7 +488,7 @@ void CodeScan::RefineRows(size_t first_block, float limit) {
     }
     refined_slots_[first + i] = slot;
     records_[first + i] = record;
-    parent_scores_[first + i] = block.parent_score;
+    parent_scores_[first + i] = block.parent.score;
     estimates_[first + i] = row_sums_[slot];  // ApplyRefinements replaces it.
     bounds_[first + i] = std::exchange(rows_.bounds[slot], kInfinity);
   }

@@ -86,13 +86,18 @@ class CodeScan {
     float score;
   };
 
-  struct Block {
-    const uint32_t* words;
-    float parent_score;
-    float parent_bound;
+  // What the entries of a list at any level share.
+  struct Parent {
+    float score;
+    float bound;
     uint32_t list_index;
-    uint32_t first_row;  // Of the block, or of a fine block's local list.
     float row_width;
+  };
+
+  struct Block {
+    Parent parent;
+    const uint32_t* words;
+    uint32_t first_row;  // Of the block, or of a fine block's local list.
     uint16_t size;
     uint16_t lane_mask;
   };
@@ -110,8 +115,8 @@ class CodeScan {
   };
 
   void ScoreCenters();
-  void AddRowBlocks(uint32_t list_index, uint32_t first_row, uint32_t row_count,
-                    float parent_score, float parent_bound, float row_width);
+  // Requires `row_count` >= 1.
+  void AddRowBlocks(Parent parent, uint32_t first_row, uint32_t row_count);
 
   // Refines all rows whose bound is at most the result, which is the lower of
   // `limit` and an estimate of the score at `rank_`.
@@ -142,6 +147,7 @@ class CodeScan {
   ScanMargins margins_;
   std::span<const ScannedList> lists_;
   std::vector<Sections> sections_;  // By list.
+  size_t row_word_count_ = 0;
   size_t rank_ = 0;
   float refined_limit_ = 0;  // All rows up to it are refined.
   CodeScanWork work_;
@@ -151,7 +157,8 @@ class CodeScan {
   AlignedVector<float> local_bounds_;
   Level fine_;
   AlignedVector<float> fine_scores_;
-  std::vector<float> fine_cutoffs_;  // By block.
+  AlignedVector<uint32_t> fine_row_words_;  // Packed FineListRows.
+  std::vector<float> fine_cutoffs_;         // By block.
   Level rows_;
   AlignedVector<int16_t> row_sums_;  // Of the table entries, halved.
   AlignedVector<float> row_minima_;  // By block: at most its lowest bound.

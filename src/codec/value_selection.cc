@@ -65,13 +65,16 @@ float FindLimitAtRank(std::span<const float> values, size_t rank,
 size_t SelectValues(std::span<const float> values, float limit,
                     uint32_t* indexes) {
   return RunKernel([=]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
-    size_t count = 0;
-    for (size_t i = 0; i < values.size(); i += kFloatLaneCount) {
-      const uint32_t mask = Kernels::CompareValues(values.data() + i, limit);
-      Kernels::StoreIndexes(mask, i, indexes + count);
-      count += std::popcount(mask);
+    // The captures would be loaded again after each store.
+    const std::span<const float> input = values;
+    const float max_value = limit;
+    uint32_t* output = indexes;
+    for (size_t i = 0; i < input.size(); i += kFloatLaneCount) {
+      const uint32_t mask = Kernels::CompareValues(input.data() + i, max_value);
+      Kernels::StoreIndexes(mask, i, output);
+      output += std::popcount(mask);
     }
-    return count;
+    return static_cast<size_t>(output - indexes);
   });
 }
 
