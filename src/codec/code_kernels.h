@@ -36,20 +36,31 @@ struct ScalarKernels {
     return sum;
   }
 
-  // Sets lane i of `sums` to the sum of the weighted entries of the code whose
-  // word w is words[w * stride + i]. May call `prefetch_next()` once per word.
-  static void SumTableEntries(const uint32_t* words, size_t stride,
+  // Sets lane i of `sums` to the sum of the weighted entries of code i of a
+  // block of `size` codes. Later lanes are unspecified. Reads less than 64
+  // bytes past the block. May call `prefetch_next()` once per word.
+  template <ByteOrder kOrder>
+  static void SumTableEntries(const uint32_t* words, size_t size,
                               size_t word_count, const CodeTable& table,
-                              Int32x16& sums, auto&& /*prefetch_next*/) {
-    for (size_t i = 0; i < kBlockCodeCount; ++i) {
+                              Int32x16& sums, const auto& /*prefetch_next*/) {
+    const size_t code_stride =
+        kOrder == ByteOrder::kByCode ? sizeof(*words) : 1;
+    const size_t byte_stride = kOrder == ByteOrder::kByCode ? 1 : size;
+    sums = Int32x16{};
+    for (size_t i = 0; i < size; ++i) {
       int32_t sum = 0;
       for (size_t w = 0; w < word_count; ++w) {
         const int8_t* entries = &table.entries[w * CodeTable::kWordEntryCount];
-        const uint32_t word = words[w * stride + i];
+        const uint8_t* const bytes =
+            reinterpret_cast<const uint8_t*>(words + w * size) +
+            i * code_stride;
         int32_t word_sum = 0;
-        for (size_t nibble = 0; nibble < kWordNibbleCount; ++nibble) {
-          word_sum += entries[CodeTable::GetEntryOffset(nibble) +
-                              (word >> (4 * nibble)) % kCodewordCount];
+        for (size_t b = 0; b < sizeof(*words); ++b) {
+          const uint8_t byte = bytes[b * byte_stride];
+          word_sum += entries[CodeTable::GetEntryOffset(2 * b) +
+                              byte % kCodewordCount] +
+                      entries[CodeTable::GetEntryOffset(2 * b + 1) +
+                              byte / kCodewordCount];
         }
         sum += static_cast<uint8_t>(table.weights[w]) * word_sum;
       }
@@ -126,11 +137,28 @@ struct Avx2Kernels {
         _mm256_cvtepi16_epi32(_mm256_extracti128_si256(sums, 1)));
   }
 
+  // Returns the bytes 2 `pair` and 2 `pair` + 1 of a word of 16 codes.
+  template <ByteOrder kOrder>
+  SIVF_TARGET_AVX2 static __m256i LoadPlanes(const uint32_t* words, size_t size,
+                                             size_t pair) {
+    if constexpr (kOrder == ByteOrder::kByCode) {
+      const __m256i first = TransposeBytes(words);
+      const __m256i last = TransposeBytes(words + 8);
+      return pair == 0 ? _mm256_unpacklo_epi64(first, last)
+                       : _mm256_unpackhi_epi64(first, last);
+    }
+    const char* const plane =
+        reinterpret_cast<const char*>(words) + 2 * pair * size;
+    return _mm256_set_m128i(LoadLanes<__m128i>(plane + size),
+                            LoadLanes<__m128i>(plane));
+  }
+
+  template <ByteOrder kOrder>
   SIVF_TARGET_AVX2 static void SumTableEntries(const uint32_t* words,
-                                               size_t stride, size_t word_count,
+                                               size_t size, size_t word_count,
                                                const CodeTable& table,
                                                Int32x16& sums,
-                                               auto&& prefetch_next) {
+                                               const auto& prefetch_next) {
     const __m256i nibble_mask = _mm256_set1_epi8(15);
     const int8_t* entries = table.entries.data();
     // Of the codes 0 to 7 and 8 to 15, as int16, for half of the nibbles each.
@@ -138,18 +166,15 @@ struct Avx2Kernels {
     __m256i last_sums = {};
     for (size_t w = 0; w < word_count; ++w) {
       prefetch_next();
-      const __m256i first = TransposeBytes(words);
-      const __m256i last = TransposeBytes(words + 8);
       const __m256i weight = _mm256_set1_epi32(table.weights[w]);
-      const __m256i bytes[] = {_mm256_unpacklo_epi64(first, last),
-                               _mm256_unpackhi_epi64(first, last)};
 #pragma unroll
       for (size_t i = 0; i < 2; ++i) {
+        const __m256i bytes = LoadPlanes<kOrder>(words, size, i);
         const __m256i low =
-            _mm256_shuffle_epi8(Load(entries + 32 * i), bytes[i] & nibble_mask);
+            _mm256_shuffle_epi8(Load(entries + 32 * i), bytes & nibble_mask);
         const __m256i high =
             _mm256_shuffle_epi8(Load(entries + 64 + 32 * i),
-                                _mm256_srli_epi16(bytes[i], 4) & nibble_mask);
+                                _mm256_srli_epi16(bytes, 4) & nibble_mask);
         first_sums = _mm256_add_epi16(
             first_sums,
             _mm256_maddubs_epi16(weight, _mm256_unpacklo_epi8(low, high)));
@@ -157,7 +182,7 @@ struct Avx2Kernels {
             last_sums,
             _mm256_maddubs_epi16(weight, _mm256_unpackhi_epi8(low, high)));
       }
-      words += stride;
+      words += size;
       entries += CodeTable::kWordEntryCount;
     }
     Concatenate(AddHalves(first_sums), AddHalves(last_sums), sums);
@@ -208,9 +233,15 @@ struct Avx512Kernels {
     return __builtin_reduce_add(sums);
   }
 
-  SIVF_TARGET_AVX512 static void SumTableEntries(
-      const uint32_t* words, size_t stride, size_t word_count,
-      const CodeTable& table, Int32x16& sums, auto&& prefetch_next) {
+  template <ByteOrder kOrder>
+  SIVF_TARGET_AVX512 static void SumTableEntries(const uint32_t* words,
+                                                 size_t size, size_t word_count,
+                                                 const CodeTable& table,
+                                                 Int32x16& sums,
+                                                 const auto& prefetch_next) {
+    // Byte b of lane i is b * size + i.
+    const auto plane_indexes = __m512i(kLaneIndexes * 0x01010101 +
+                                       static_cast<int32_t>(size * 0x03020100));
     const __m512i nibble_mask = _mm512_set1_epi8(15);
     const __m512i byte_offsets = _mm512_set1_epi32(0x30201000);
     const int8_t* entries = table.entries.data();
@@ -218,7 +249,10 @@ struct Avx512Kernels {
     __m512i high_sums = {};
     for (size_t w = 0; w < word_count; ++w) {
       prefetch_next();
-      const __m512i codes = _mm512_loadu_si512(words);
+      __m512i codes = _mm512_loadu_si512(words);
+      if constexpr (kOrder == ByteOrder::kByPlane) {
+        codes = _mm512_permutexvar_epi8(plane_indexes, codes);
+      }
       const __m512i weight = _mm512_set1_epi32(table.weights[w]);
       const __m512i low = (codes & nibble_mask) | byte_offsets;
       const __m512i high =
@@ -229,7 +263,7 @@ struct Avx512Kernels {
       high_sums = _mm512_dpbusd_epi32(
           high_sums, weight,
           _mm512_permutexvar_epi8(high, _mm512_load_si512(entries + 64)));
-      words += stride;
+      words += size;
       entries += CodeTable::kWordEntryCount;
     }
     sums = Int32x16(_mm512_add_epi32(low_sums, high_sums));

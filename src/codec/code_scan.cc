@@ -349,9 +349,9 @@ void CodeScan::ScanFineBlocks() {
         [&](size_t index, const auto& prefetch_next) SIVF_INLINE_LAMBDA {
           const Block block = blocks[index];
           Int32x16 sums;
-          Kernels::SumTableEntries(block.words + kFactorCount * block.size,
-                                   block.size, word_count - kFactorCount, table,
-                                   sums, prefetch_next);
+          Kernels::template SumTableEntries<ByteOrder::kByPlane>(
+              block.words + kFactorCount * block.size, block.size,
+              word_count - kFactorCount, table, sums, prefetch_next);
           const auto factors = LoadLanes<Int32x16>(block.words);
           const auto extents = LoadLanes<Int32x16>(block.words + block.size);
           const auto row_words = LoadLanes<Int32x16>(
@@ -415,29 +415,41 @@ void CodeScan::ScanRowBlocks() {
     const float error = 2 * table.error;
     const float margin = margins_.row;
 
+    const auto scan_block = [&](size_t index, const Block& block,
+                                size_t word_count,
+                                const auto& prefetch_next) SIVF_INLINE_LAMBDA {
+      Int32x16 sums;
+      Kernels::template SumTableEntries<ByteOrder::kByPlane>(
+          block.words + block.size, block.size, word_count - 1, table, sums,
+          prefetch_next);
+      const auto factors = LoadLanes<Int32x16>(block.words);
+      const Float32x16 products =
+          ConvertToFloats(sums) * step +
+          (margin * block.parent.row_width *
+               std::sqrt(std::max(block.parent.score, 0.0F)) +
+           error);
+      const Float32x16 bound =
+          MaskBounds((UnpackTerms(factors) + block.parent.score) -
+                         UnpackLengths(factors) * products,
+                     block.parent.bound, block.lane_mask);
+      GetLanes(bounds + index * kBlockCodeCount) = bound;
+      minima[index] = FindMinimum(bound);
+      StoreLanes(halved_sums + index * kBlockCodeCount,
+                 __builtin_convertvector(sums >> 1, Lanes<int16_t>));
+    };
     const auto scan_blocks = [&](auto word_count) SIVF_INLINE_LAMBDA {
       VisitBlocks(
           blocks, begin, end, word_count, CodeSizes::kRowFactorCount,
           [&](size_t index, const auto& prefetch_next) SIVF_INLINE_LAMBDA {
             const Block block = blocks[index];
-            Int32x16 sums;
-            Kernels::SumTableEntries(block.words + block.size, block.size,
-                                     word_count - 1, table, sums,
-                                     prefetch_next);
-            const auto factors = LoadLanes<Int32x16>(block.words);
-            const Float32x16 products =
-                ConvertToFloats(sums) * step +
-                (margin * block.parent.row_width *
-                     std::sqrt(std::max(block.parent.score, 0.0F)) +
-                 error);
-            const Float32x16 bound =
-                MaskBounds((UnpackTerms(factors) + block.parent.score) -
-                               UnpackLengths(factors) * products,
-                           block.parent.bound, block.lane_mask);
-            GetLanes(bounds + index * kBlockCodeCount) = bound;
-            minima[index] = FindMinimum(bound);
-            StoreLanes(halved_sums + index * kBlockCodeCount,
-                       __builtin_convertvector(sums >> 1, Lanes<int16_t>));
+            if (block.lane_mask != kLaneMasks[kBlockCodeCount]) {
+              return scan_block(index, block, word_count, prefetch_next);
+            }
+            // Most blocks are full, and constants simplify their code.
+            scan_block(index,
+                       {block.parent, block.words, block.first_row,
+                        kBlockCodeCount, kLaneMasks[kBlockCodeCount]},
+                       word_count, prefetch_next);
           });
     };
     SpecializeWordCount<6, 8>(row_word_count_, scan_blocks);
@@ -515,9 +527,9 @@ void CodeScan::ApplyRefinements(size_t first) {
             block[(kMaxCodeWordCount + kFactorCount) * kBlockCodeCount];
         TransposeRecords(&records_[i], word_count, block);
         Int32x16 sums;
-        Kernels::SumTableEntries(block + kFactorCount * kBlockCodeCount,
-                                 kBlockCodeCount, word_count - kFactorCount,
-                                 table, sums, [] {});
+        Kernels::template SumTableEntries<ByteOrder::kByCode>(
+            block + kFactorCount * kBlockCodeCount, kBlockCodeCount,
+            word_count - kFactorCount, table, sums, [] {});
         const auto factors = LoadLanes<Int32x16>(block);
         const auto scales = LoadLanes<Int32x16>(block + kBlockCodeCount);
         const Float32x16 first_scales = UnpackHighScales(scales);

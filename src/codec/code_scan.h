@@ -16,7 +16,7 @@ namespace sivf {
 
 // The rows of one shared list in one segment.
 struct ScannedList {
-  // Passed ValidateListCodes. Aligned to 4 bytes, and best to
+  // A result of ArrangeListCodes. Aligned to 4 bytes, and best to
   // kListCodesAlignment.
   const char* codes = nullptr;
   ListId list_id = 0;

@@ -16,6 +16,12 @@ inline constexpr size_t kMaxCodeWordCount = 46;
 // word w of code i of a block of `size` codes has the index w * size + i.
 inline constexpr size_t kBlockCodeCount = 16;
 
+// The order of the 4 * size bytes of one word of a block.
+enum class ByteOrder : uint8_t {
+  kByCode,   // Byte b of code i has the index 4 * i + b.
+  kByPlane,  // It has the index b * size + i, which AVX2 need not transpose.
+};
+
 // One query's inner products with all codewords of a codebook, in multiples of
 // `step` times their word's weight.
 struct CodeTable {

@@ -28,7 +28,8 @@ const TestIndex& GetIndex() {
 // Checks that a scan ends, and returns each row at most once.
 void ScanCodes(const Codec& codec, std::string_view bytes, size_t row_count) {
   if (!ValidateListCodes(codec, bytes, row_count).ok()) return;
-  const AlignedVector<char> codes(bytes.begin(), bytes.end());
+  AlignedVector<char> codes(bytes.begin(), bytes.end());
+  ArrangeListCodes(codec, codes);
   const ScannedList list = {codes.data()};
   PreparedQuery query;
   query.Prepare(codec, GetRows().GetRow(1));

@@ -20,6 +20,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <string_view>
 
 #include "base/status.h"
@@ -103,5 +104,9 @@ struct ListLayout {
 // `row_count` rows, and a scan of them stays within them and those rows.
 absl::Status ValidateListCodes(const Codec& codec, std::string_view bytes,
                                uint32_t row_count);
+
+// Converts valid `bytes` from their stored form to that of a scan, in which the
+// nibbles of fine codes and row codes have ByteOrder::kByPlane.
+void ArrangeListCodes(const Codec& codec, std::span<char> bytes);
 
 }  // namespace sivf

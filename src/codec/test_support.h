@@ -37,6 +37,7 @@ class TestIndex {
       const EncodedList list =
           EncodeList(*codec_, list_id, members[list_id].GetVectors());
       codes.emplace_back(list.bytes.begin(), list.bytes.end());
+      ArrangeListCodes(*codec_, codes.back());
       lists.push_back(
           {codes.back().data(), list_id, static_cast<uint32_t>(ids.size())});
       for (const uint32_t index : list.row_order) {

@@ -34,6 +34,12 @@ absl::StatusOr<std::unique_ptr<const SegmentCodes>> SegmentCodes::Load(
   SIVF_ASSIGN_OR_RETURN(codes->duplicates_, table.ReadArray<DuplicateRun>(
                                                 SectionKind::kDuplicates));
   SIVF_RETURN_IF_ERROR(codes->ValidateLists(lists));
+  for (size_t begin = 0; const ListEntry& list : lists) {
+    const size_t end = list.code_end * kSectionAlignment;
+    ArrangeListCodes(codec,
+                     codes->buffer_.GetBytes().subspan(begin, end - begin));
+    begin = end;
+  }
   return codes;
 }
 

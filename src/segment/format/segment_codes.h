@@ -25,7 +25,7 @@ class SegmentCodes {
 
   const Codec& GetCodec() const { return codec_; }
 
-  // Returns the bytes of the list's EncodedList.
+  // Returns the list's result of ArrangeListCodes.
   const char* GetListCodes(const ListDirectory::Entry& list) const {
     return buffer_.GetBytes().data() + (list.code_begin * kSectionAlignment);
   }
