@@ -86,40 +86,39 @@ void OrthonormalizeRows(std::vector<float>& values, size_t dimension) {
   });
 }
 
+// Writes the coordinates on the 16 axes of `weights` and `axis_scales`. Those
+// of consecutive points are `axis_count` apart.
 template <size_t kPointCount, typename Kernels>
 SIVF_INLINE void ProjectTile(const Basis::RoundedPoint* points,
                              const int8_t* weights, size_t padded_dimension,
-                             std::span<const float> axis_scales,
+                             const float* axis_scales, size_t axis_count,
                              float* coordinates) {
   // Independent sums hide the latency of the accumulation.
   constexpr size_t kChainCount = kTilePointCount / kPointCount;
   constexpr size_t kPrefetchDistance = 2048;
-  for (size_t axis = 0; axis < axis_scales.size(); axis += kFloatLaneCount) {
-    Int32x16 sums[kPointCount][kChainCount] = {};
-    for (size_t j = 0; j < padded_dimension; j += 2 * kTilePointCount) {
+  Int32x16 sums[kPointCount][kChainCount] = {};
+  for (size_t j = 0; j < padded_dimension; j += 2 * kTilePointCount) {
 #pragma unroll
-      for (size_t pair = 0; pair < kTilePointCount; ++pair) {
-        if (pair % 2 == 0) __builtin_prefetch(weights + kPrefetchDistance);
-        const auto pairs = __builtin_convertvector(
-            LoadLanes<Lanes<int8_t, 32>>(weights), Lanes<int16_t, 32>);
-        weights += 2 * kFloatLaneCount;
+    for (size_t pair = 0; pair < kTilePointCount; ++pair) {
+      if (pair % 2 == 0) __builtin_prefetch(weights + kPrefetchDistance);
+      const auto pairs = __builtin_convertvector(
+          LoadLanes<Lanes<int8_t, 32>>(weights), Lanes<int16_t, 32>);
+      weights += 2 * kFloatLaneCount;
 #pragma unroll
-        for (size_t i = 0; i < kPointCount; ++i) {
-          Kernels::MultiplyAddPairs(pairs, points[i].values + j + 2 * pair,
-                                    sums[i][pair % kChainCount]);
-        }
+      for (size_t i = 0; i < kPointCount; ++i) {
+        Kernels::MultiplyAddPairs(pairs, points[i].values + j + 2 * pair,
+                                  sums[i][pair % kChainCount]);
       }
     }
+  }
 #pragma unroll
-    for (size_t i = 0; i < kPointCount; ++i) {
+  for (size_t i = 0; i < kPointCount; ++i) {
 #pragma unroll
-      for (size_t chain = 1; chain < kChainCount; ++chain) {
-        sums[i][0] += sums[i][chain];
-      }
-      GetLanes(coordinates + i * axis_scales.size() + axis) =
-          ConvertToFloats(sums[i][0]) * GetLanes(&axis_scales[axis]) *
-          points[i].step;
+    for (size_t chain = 1; chain < kChainCount; ++chain) {
+      sums[i][0] += sums[i][chain];
     }
+    GetLanes(coordinates + i * axis_count) =
+        ConvertToFloats(sums[i][0]) * GetLanes(axis_scales) * points[i].step;
   }
 }
 
@@ -226,24 +225,27 @@ void Basis::ProjectPoints(const float* points, size_t count,
 void Basis::ProjectPoints(std::span<const RoundedPoint> points,
                           float* coordinates) const {
   RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
-    for (size_t i = 0; i < points.size();) {
-      float* const output = coordinates + i * axis_count_;
-      if (IsIdentity()) {
-        for (size_t j = 0; j < axis_count_; j += kFloatLaneCount) {
-          GetLanes(output + j) =
-              ConvertToFloats(LoadLanes<Lanes<int16_t>>(points[i].values + j)) *
-              points[i].step;
+    for (size_t axis = 0; axis < axis_count_; axis += kFloatLaneCount) {
+      for (size_t i = 0; i < points.size();) {
+        float* const output = coordinates + i * axis_count_ + axis;
+        if (IsIdentity()) {
+          GetLanes(output) = ConvertToFloats(LoadLanes<Lanes<int16_t>>(
+                                 points[i].values + axis)) *
+                             points[i].step;
+          ++i;
+          continue;
         }
-        ++i;
-      } else if (i + kTilePointCount <= points.size()) {
-        ProjectTile<kTilePointCount, Kernels>(&points[i], weights_.data(),
-                                              padded_dimension_, axis_scales_,
-                                              output);
-        i += kTilePointCount;
-      } else {
-        ProjectTile<1, Kernels>(&points[i], weights_.data(), padded_dimension_,
-                                axis_scales_, output);
-        ++i;
+        const int8_t* const weights = &weights_[axis * padded_dimension_];
+        if (i + kTilePointCount <= points.size()) {
+          ProjectTile<kTilePointCount, Kernels>(
+              &points[i], weights, padded_dimension_, &axis_scales_[axis],
+              axis_count_, output);
+          i += kTilePointCount;
+        } else {
+          ProjectTile<1, Kernels>(&points[i], weights, padded_dimension_,
+                                  &axis_scales_[axis], axis_count_, output);
+          ++i;
+        }
       }
     }
   });

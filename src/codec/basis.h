@@ -42,7 +42,7 @@ class Basis {
     float step;
   };
 
-  // The same for rounded points. Four at a time share the loads of the axes.
+  // The same for rounded points. It reads the axes from memory once.
   void ProjectPoints(std::span<const RoundedPoint> points,
                      float* coordinates) const;
 

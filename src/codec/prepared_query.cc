@@ -10,7 +10,6 @@
 namespace sivf {
 namespace {
 
-constexpr size_t kTileQueryCount = 4;
 // Covers the float32 rounding of the points of the query and of nearby rows.
 constexpr float kPointRoundoff = 0x1p-20F;
 // Covers the underflow of squares.
@@ -66,11 +65,11 @@ void PrepareQueries(const Codec& codec,
                     std::span<PreparedQuery> prepared) {
   const Basis& basis = codec.GetParts().basis;
   thread_local AlignedVector<float> scratch;
-  scratch.resize(
-      std::max(scratch.size(), kTileQueryCount * codec.GetPaddedDimension()));
-  for (size_t first = 0; first < queries.size(); first += kTileQueryCount) {
-    const size_t count = std::min(kTileQueryCount, queries.size() - first);
-    std::array<Basis::RoundedPoint, kTileQueryCount> points;
+  scratch.resize(std::max(scratch.size(),
+                          kPreparedQueryCount * codec.GetPaddedDimension()));
+  for (size_t first = 0; first < queries.size(); first += kPreparedQueryCount) {
+    const size_t count = std::min(kPreparedQueryCount, queries.size() - first);
+    std::array<Basis::RoundedPoint, kPreparedQueryCount> points;
     for (size_t i = 0; i < count; ++i) {
       PreparedQuery& query = prepared[first + i];
       query.RoundPoint(codec, queries[first + i], scratch.data());

@@ -9,6 +9,9 @@
 
 namespace sivf {
 
+// PrepareQueries reads the codec's basis once for this many queries.
+inline constexpr size_t kPreparedQueryCount = 16;
+
 // A query, prepared for all codes of one codec. It has equal bits on every
 // instruction set, alone or in a batch. Memory is reused. Not thread-safe.
 class PreparedQuery {
@@ -16,6 +19,8 @@ class PreparedQuery {
   // Requires a valid `query`, which is not retained. `codec` must outlive the
   // use of this object.
   void Prepare(const Codec& codec, std::span<const float> query);
+
+  bool IsPreparedFor(const Codec& codec) const { return codec_ == &codec; }
 
  private:
   friend class CodeScan;
@@ -40,7 +45,7 @@ class PreparedQuery {
   CodeTable refinement_table_;
 };
 
-// Prepares prepared[i] for queries[i]. Four at a time cost least.
+// Prepares prepared[i] for queries[i].
 void PrepareQueries(const Codec& codec,
                     std::span<const std::span<const float>> queries,
                     std::span<PreparedQuery> prepared);

@@ -28,6 +28,11 @@ void QuantizedScan::ScanQueries(const Codec& codec, const ScanOptions& options,
     size_t count = 0;
     for (; next < queries.size() && count < group.size(); ++next) {
       if (queries[next].list_ids.empty()) continue;
+      if (const PreparedQuery* const prepared = queries[next].prepared;
+          prepared != nullptr && prepared->IsPreparedFor(codec)) {
+        ScanLists(*prepared, queries[next]);
+        continue;
+      }
       vectors[count] = queries[next].vector;
       group[count++] = &queries[next];
     }

@@ -10,9 +10,7 @@
 
 namespace sivf {
 
-// A quantized scan prepares this many queries of a call together, and reads the
-// codec's basis once for them.
-inline constexpr size_t kPreparedQueryCount = 4;
+class PreparedQuery;
 
 enum class Precision : uint8_t {
   kQuantized,  // Estimated lower bounds may discard rows; see Candidate::key.
@@ -62,6 +60,9 @@ struct ScanQuery {
   uint64_t scanned_row_count = 0;
   // Incremented by the number of records that are read for the query.
   uint64_t read_row_count = 0;
+  // If not null, `vector` as prepared for a codec that still exists. That saves
+  // time in the segments of this codec, and changes no result.
+  const PreparedQuery* prepared = nullptr;
 };
 
 // Scans the probed lists of `segments`, which all have one fingerprint, on the

@@ -7,6 +7,7 @@
 
 #include "attributes/schema.h"
 #include "base/async.h"
+#include "codec/prepared_query.h"
 #include "metadata/candidate_encoding.h"
 #include "metadata/manifest.h"
 #include "segment/scan/filtered_scan.h"
@@ -32,6 +33,7 @@ constexpr uint64_t kMinShardBytes = uint64_t{16} << 20;
 
 // Bounds the list IDs that one routing call returns.
 constexpr uint64_t kMaxQueriesPerStep = 64;
+constexpr uint64_t kMaxQuantizedQueriesPerStep = 4;
 
 // Covers a query's three counters in the response.
 constexpr uint64_t kResultBytesPerQuery = 24;
@@ -315,6 +317,7 @@ Task<absl::Status> ScanOperation::ScanShard(Shard& shard) {
          .margins = margins_[shard.queries.begin + index]});
   }
   TimeSlice slice(read_);
+  std::vector<PreparedQuery> prepared;
   for (size_t index = shard.groups.begin; index < shard.groups.end; ++index) {
     const Group& group = groups_[index];
     // An exact scan is limited by memory bandwidth unless queries share its
@@ -325,16 +328,45 @@ Task<absl::Status> ScanOperation::ScanShard(Shard& shard) {
             ? kMaxQueriesPerStep
             : std::clamp<uint64_t>(TimeSlice::kMaxBytes /
                                        (group.scan_bytes + group.routing_bytes),
-                                   1, kPreparedQueryCount);
+                                   1, kMaxQuantizedQueriesPerStep);
+    // Preparing many queries at once is cheaper, so that spans several steps.
+    const size_t prepared_size =
+        std::max(batch_size, kPreparedQueryCount / batch_size * batch_size);
     for (size_t offset = 0; offset < query_count; offset += batch_size) {
-      const size_t count = std::min(batch_size, query_count - offset);
+      const std::span<ScanQuery> scans = std::span(shard.scans).subspan(offset);
+      const size_t count = std::min(batch_size, scans.size());
       const size_t begin = shard.queries.begin + offset;
-      SIVF_CO_RETURN_IF_ERROR(co_await ScanGroup(
-          group, {begin, begin + count},
-          std::span(shard.scans).subspan(offset, count), slice));
+      if (offset % prepared_size == 0 && !read_.is_expired) {
+        PrepareScans(group, begin,
+                     scans.first(std::min(prepared_size, scans.size())),
+                     prepared);
+      }
+      SIVF_CO_RETURN_IF_ERROR(co_await ScanGroup(group, {begin, begin + count},
+                                                 scans.first(count), slice));
+      for (ScanQuery& scan : scans.first(count)) scan.prepared = nullptr;
     }
   }
   co_return absl::OkStatus();
+}
+
+void ScanOperation::PrepareScans(const Group& group, size_t first_query,
+                                 std::span<ScanQuery> scans,
+                                 std::vector<PreparedQuery>& prepared) const {
+  // A filtered scan prepares only the queries whose lists have a match.
+  if (group.is_exact || !matchers_.empty()) return;
+  size_t segment_index = group.segments.begin;
+  while (segments_[segment_index]->GetCodes() == nullptr) ++segment_index;
+  prepared.resize(std::max(prepared.size(), scans.size()));
+  std::vector<std::span<const float>> vectors;
+  vectors.reserve(scans.size());
+  for (size_t i = 0; i < scans.size(); ++i) {
+    if (IsRoutingShared() && GetSharedListIds(first_query + i).empty())
+      continue;
+    scans[i].prepared = &prepared[vectors.size()];
+    vectors.push_back(scans[i].vector);
+  }
+  PrepareQueries(segments_[segment_index]->GetCodes()->GetCodec(), vectors,
+                 std::span(prepared).first(vectors.size()));
 }
 
 Task<absl::Status> ScanOperation::ScanGroup(const Group& group,

@@ -66,6 +66,10 @@ class ScanOperation {
   // These run on the query executor.
   Task<bool> RunShard(Shard& shard);
   Task<absl::Status> ScanShard(Shard& shard);
+  // Points `scans` to their queries in `prepared`, if that saves time.
+  void PrepareScans(const Group& group, size_t first_query,
+                    std::span<ScanQuery> scans,
+                    std::vector<PreparedQuery>& prepared) const;
   Task<absl::Status> ScanGroup(const Group& group, IndexRange queries,
                                std::span<ScanQuery> scans, TimeSlice& slice);
   absl::Status ScanSegmentRange(IndexRange range, std::span<ScanQuery> scans);

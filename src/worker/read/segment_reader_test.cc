@@ -124,6 +124,22 @@ TEST_F(SegmentReaderTest, ReturnsEqualResultsWithEveryKindOfRouting) {
             SearchExpectedRows(queries));
 }
 
+TEST_F(SegmentReaderTest, ReturnsEqualResultsForQueriesAloneAndInABatch) {
+  constexpr size_t kQueryCount = 37;
+  UpsertRows(0, 2000);
+  FlushTail(/*max_segment_rows=*/400);
+  const RowBatch queries = GenerateRows(5000, kQueryCount);
+  const Results batch = Scan(MakeSharedScan(queries, 3, /*is_exact=*/false), 0);
+  ASSERT_EQ(batch.size(), kQueryCount);
+  for (size_t i = 0; i < kQueryCount; ++i) {
+    RowBatch query{.dimension = kDimension};
+    query.AppendRow(i, queries.GetVectors().GetRow(i));
+    EXPECT_EQ(Scan(MakeSharedScan(query, 3, /*is_exact=*/false), 0),
+              Results{batch[i]})
+        << "query=" << i;
+  }
+}
+
 TEST_F(SegmentReaderTest, RoutesOncePerFingerprintWhenFingerprintsDiffer) {
   for (const RowId first_id : {0, 1000}) {
     UpsertRows(first_id, 1000);
