@@ -29,6 +29,10 @@ STAGES = ["unit", "integration", "known_bugs", "asan", "fuzz", "tsan"]
 CORES_PER_CHUNK = 2
 # The tests of a chunk share one pytest process and one cluster.
 MAX_CHUNK_DURATION_S = 45
+# Its clusters need the ports that the archives have stored. Concurrent chunks would occupy their
+# cores while they wait for those, and could time out.
+FIXED_PORTS_TEST_PATH = "tests/compatibility/test_compatibility.py"
+FIXED_PORTS_COST = 1000  # They run one after another, so they start first.
 MIN_RECORDED_DURATION_S = 5
 UNRECORDED_DURATION_S = 1
 FUZZ_DURATION_S = 30
@@ -55,8 +59,8 @@ class QueuedTest:
     def format_cmake(self) -> str:
         properties = {
             "WORKING_DIRECTORY": str(REPOSITORY),
-            **self.properties,
             "COST": str(self.duration_s),
+            **self.properties,
             "LABELS": self.label,
             "ENVIRONMENT": ";".join(f"{name}={value}" for name, value in self.environment.items()),
         }
@@ -132,6 +136,9 @@ def list_black_box_tests(
         chunks = split_into_chunks(
             {test_id: durations[preset].get(test_id, UNRECORDED_DURATION_S) for test_id in test_ids}
         )
+        properties = {"PROCESSORS": str(CORES_PER_CHUNK), "PROCESSOR_AFFINITY": "ON"}
+        if path == FIXED_PORTS_TEST_PATH:
+            properties |= {"RESOURCE_LOCK": "fixed_ports", "COST": str(FIXED_PORTS_COST)}
         for index, chunk in enumerate(chunks):
             name = f"{preset}/{path}.{index}"
             arguments_path = QUEUE_DIRECTORY / f"{name}.txt"
@@ -145,7 +152,7 @@ def list_black_box_tests(
                 duration_s=sum(chunk.values()),
                 label=path,
                 environment={"SIVF_BINARY": binary},
-                properties={"PROCESSORS": str(CORES_PER_CHUNK), "PROCESSOR_AFFINITY": "ON"},
+                properties=properties,
             )
 
 

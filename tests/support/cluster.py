@@ -208,7 +208,9 @@ class Cluster:
     def _record_crashes(self) -> None:
         for name, entry in self.get_processes().items():
             if entry["pid"] not in self._stopped_pids and not is_running(entry["pid"]):
-                self._crashes.add(f"{name} (pid {entry['pid']}) exited unexpectedly")
+                last_lines = self.read_log(name).splitlines()[-REPORTED_LOG_LINE_COUNT:]
+                title = f"{name} (pid {entry['pid']}) exited unexpectedly"
+                self._crashes.add("\n".join([title, *last_lines]))
 
     def _remove(self) -> None:
         if self.get_processes():
