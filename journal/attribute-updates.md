@@ -62,7 +62,7 @@ The import ranks before the delete, so it has replaced that row, and the ID is a
 
 ## Open
 
-- An update cannot know the size of a segment's row, so one that would exceed 4,096 bytes is skipped. The coordinator reads the rows of large patches by ID first, and refuses those. The rest is a known issue.
+- An update cannot know the size of a segment's row, so one that would exceed 4,096 bytes is skipped. If the schema permits that size, the coordinator first reads the rows of an update by ID with a string or an array, and refuses those. The rest is a known issue.
   A fix needs an upper bound per segment in the manifest, and a validated read whenever that bound plus the pending patches exceeds the limit.
 - An import's edits are not spilled to files, so 200 s of a feed of 10,000 changes per second fail it.
 - A fold rewrites the attributes of every segment with an update, at least once per 16 MB of updates. At billions of rows with uniform updates, that is too often.

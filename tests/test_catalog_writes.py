@@ -202,9 +202,9 @@ def test_invalid_writes_name_their_cause_and_change_nothing(collection):
 @pytest.mark.release_only  # The check gives up on a read that takes over a second.
 def test_update_that_would_exceed_the_row_limit_is_refused(collection):
     mirror = create_mirror(collection, row_count=5)
-    mirror.update([(1, {"tags": ["a" * 800] * 4})])
+    mirror.update([(1, {"tags": ["a" * 1000] * 4})])
     collection.post("compact")
-    rows = [{"id": row_id, "attributes": {"path": "a" * 1000}} for row_id in range(2)]
+    rows = [{"id": row_id, "attributes": {"path": "a" * 100}} for row_id in range(2)]
     assert_error(collection.send("update", rows=rows), 400, "INVALID_ARGUMENT", "rows[1]", "4096")
     assert_attributes_equal_model(mirror)
 

@@ -21,8 +21,16 @@ namespace {
 constexpr Duration kListingTimeout = 4s;
 constexpr Duration kSizeCheckTimeout = 1s;
 
-// Smaller patches, such as those of a price feed, cost no read.
-constexpr size_t kMinCheckedPatchBytes = 256;
+// The patches of a price feed have none, and so cost no read.
+bool HasVariableSizeValue(std::string_view patch) {
+  while (const std::optional<Attribute> attribute = TakeAttribute(patch)) {
+    if (attribute->type == proto::ATTRIBUTE_KEYWORD ||
+        IsArrayType(attribute->type)) {
+      return true;
+    }
+  }
+  return false;
+}
 
 Task<absl::StatusOr<proto::RowEdit>> CompileOffLoop(
     const SearchContext& context, const Snapshot& snapshot,
@@ -104,12 +112,13 @@ Task<absl::Status> PrepareEdit(const SearchContext& context,
                                proto::WriteRows& write) {
   write.clear_stored_matches();
   const bool is_delete = request.filter.has_value() && request.patches.empty();
-  const bool has_large_patch =
+  const AttributeSchema& schema =
+      collection.GetLatestSnapshot().manifest->settings().attributes();
+  const bool may_exceed_limit =
       !request.filter.has_value() &&
-      std::ranges::any_of(request.patches, [](const std::string& patch) {
-        return patch.size() >= kMinCheckedPatchBytes;
-      });
-  if (!is_delete && !has_large_patch) co_return absl::OkStatus();
+      GetMaxAttributeRecordBytes(schema) >= kMaxAttributeRecordBytes &&
+      std::ranges::any_of(request.patches, HasVariableSizeValue);
+  if (!is_delete && !may_exceed_limit) co_return absl::OkStatus();
   const MonotonicTime deadline =
       context.loop.GetTime() +
       (is_delete ? kListingTimeout : kSizeCheckTimeout);

@@ -12,8 +12,8 @@
 namespace sivf {
 
 // For a delete by filter beside an import, sets `write.stored_matches` if they
-// can be listed. For large patches by ID, yields InvalidArgument if one would
-// make a row exceed kMaxAttributeRecordBytes. Otherwise reads nothing.
+// can be listed. For keywords and arrays by ID, yields InvalidArgument if one
+// would make a row exceed kMaxAttributeRecordBytes. Otherwise reads nothing.
 Task<absl::Status> PrepareEdit(const SearchContext& context,
                                TailPassQueue& tail_passes,
                                Collection& collection,
