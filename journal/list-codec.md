@@ -87,7 +87,7 @@ Row codes scanned at a loss of 3%, `embedding`, 128 lists. The base is 20,900.
 The prototype also has 948 lists instead of 632, and ranks them with their radii. The product's profile: row codes 33%,
 exact distances 17%, selection 8% (since reduced by block minima), projection 8%, refinement 9%, fine codes 6%, expanding
 them 5%, tables 2%, centers 2%. The AVX2 row kernel is bound by its 28 vector operations per word of 16 codes. Storing byte
-planes would save 4 of them, and cost AVX-512 one; it was not built.
+planes would save 4 of them, and cost AVX-512 one; [scan-cost.md](scan-cost.md) has that change.
 
 Encoding takes 27 to 31 µs per row at 768 dimensions and 5 to 7 at 128. Codes take 163.7 and 57.6 bytes per row.
 
