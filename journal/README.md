@@ -342,6 +342,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [short-queries-miss-recall](bug-short-queries-miss-recall.md),
 [small-collection-skips-lists](bug-small-collection-skips-lists.md),
 [small-k-misses-first-hits](bug-small-k-misses-first-hits.md),
+[stray-rows-end-search](bug-stray-rows-end-search.md),
 [two-topic-rows-miss-target](bug-two-topic-rows-miss-target.md)
 
 ### Forced recovery and clones

@@ -64,6 +64,14 @@ constexpr size_t kMaxGrowthFactor = 16;
 
 constexpr uint32_t kMinSampleSize = 32;
 
+// Lists count as emptied if the estimate for the sample expects more than this
+// share of it elsewhere, and more than this multiple of the permitted miss.
+// Hits below this part of the sample's last key are near copies of the query,
+// and say nothing about the other rows.
+constexpr double kMaxUnscannedSampleShare = 0.15;
+constexpr double kUnscannedSampleMissFactor = 3;
+constexpr double kNearCopyKeyShare = 0.25;
+
 // Returns the typical lists of `goal` relative to those of a top-50 search.
 // They grow with about the fourth root of k.
 double GetProbeFactor(const ProbeGoal& goal) {
@@ -306,6 +314,21 @@ class ProbeRule {
            std::ranges::lower_bound(indexes, first);
   }
 
+  // One or two of the rows that remain in emptied lists can be as near as
+  // ordinary hits, unlike the rest of the sample. See
+  // journal/bug-stray-rows-end-search.md.
+  bool AreScannedListsEmptied(const HitEstimate& sample_estimate) const {
+    if (!goal_.may_lack_rows || goal_.has_filter ||
+        goal_.metric == Metric::kDot || goal_.k >= kMinSampleSize) {
+      return false;
+    }
+    return progress_.evidence.value().last_key >
+               kNearCopyKeyShare * progress_.sample_evidence.value().last_key &&
+           SumUnscannedShares(sample_estimate.shares) >
+               std::max(kMaxUnscannedSampleShare,
+                        kUnscannedSampleMissFactor * goal_.permitted_miss);
+  }
+
   // `estimate` is the model's for its part of k.
   bool DoHitsNeedMoreLists(size_t model, const HitEstimate& estimate) const {
     const ListStatistics& statistics = models_[model];
@@ -315,6 +338,7 @@ class ProbeRule {
         models_.size() == 1 && hit_count == goal_.k
             ? estimate
             : EstimateModelHits(model, hit_count, progress_.sample_evidence);
+    if (AreScannedListsEmptied(sample_estimate)) return true;
     const std::span list_ids(rankings_[model].list_ids);
     const CheckContext context{
         .hit_count = progress_.sample_list_indexes.size(),

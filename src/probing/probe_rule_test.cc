@@ -144,6 +144,27 @@ TEST(ProbeRuleTest, WidensUntilKRowsAreFound) {
             Action::kFinish);
 }
 
+TEST(ProbeRuleTest, ContinuesIfOneNearHitLiesAmongDistantRows) {
+  const TestLists lists;
+  const ListRanking ranking = lists.Rank(kListCount);
+  ProbeGoal goal = MakeGoal(1);
+  goal.may_lack_rows = true;
+  const auto decide = [&](double first_key, double other_key) {
+    std::vector<Candidate> rows(
+        GetSampleSize(goal.k),
+        {other_key, other_key, /*id=*/0, ranking.list_ids[0]});
+    rows.front().key = first_key;
+    ProbeProgress progress = MakeProgress(/*list_count=*/32, std::nullopt);
+    progress.RecordCandidates(rows, goal.k);
+    return lists.Decide(goal, progress).action;
+  };
+  const double near_key = 0.5 * ranking.distances[0];
+  EXPECT_EQ(decide(near_key, near_key), Action::kFinish);
+  EXPECT_EQ(decide(near_key, 3.5 * near_key), Action::kScan);
+  // A copy of the query is the hit wherever the other rows lie.
+  EXPECT_EQ(decide(0, 3.5 * near_key), Action::kFinish);
+}
+
 TEST(ProbeRuleTest, RanksDeeperIfTheOmittedListsMatter) {
   EXPECT_EQ(TestLists().Decide(MakeGoal(10'000, 14, 0.01), {}, 32),
             (ProbeDecision{.action = Action::kRankDeeper, .depth = 128}));
