@@ -46,8 +46,8 @@ constexpr ScanMargins kCentralMargins = {3, 1.5, 1.5};
 constexpr EffortLevel kAbsentRowHeadroom = 3;
 constexpr EffortLevel kUnusualHeadroom = 5;
 constexpr EffortLevel kMinUnusualLevel = 16;
-// A central query gets at most half of the way to the second level, above which
-// each level adds many lists and few hits.
+// A central query gets at most the second level, above which each level adds
+// many lists and few hits.
 constexpr EffortLevel kCentralHeadroom = 12;
 constexpr EffortLevel kMaxCentralHeadroomLevel = 60;
 
@@ -75,9 +75,8 @@ EffortLevel AdaptToTarget(EffortLevel level, QueryType type,
 // Returns `level` for a class that is not audited.
 EffortLevel AddHeadroom(EffortLevel level, QueryType type, bool may_lack_rows) {
   if (type == QueryType::kCentral) {
-    if (level >= kMaxCentralHeadroomLevel) return level;
-    return level +
-           std::min(kCentralHeadroom, (kMaxCentralHeadroomLevel - level) / 2);
+    return std::max(
+        level, std::min(level + kCentralHeadroom, kMaxCentralHeadroomLevel));
   }
   const EffortLevel raised =
       type == QueryType::kUnusual
@@ -186,7 +185,10 @@ EffortLevel EffortLevels::GetLevel(SearchClass search_class,
   for (SearchClass wider = search_class; ++wider.bucket <= spanned_bucket;) {
     level = std::max(level, GetCalibratedLevel(wider));
   }
-  if (!IsAudited(search_class)) {
+  // A level that was fitted with its headroom would cancel that.
+  const bool is_central_trial =
+      trial_level.has_value() && search_class.type == QueryType::kCentral;
+  if (!IsAudited(search_class) && !is_central_trial) {
     const bool is_unbounded = level == 0 && !trial_level.has_value();
     level = std::max(AddHeadroom(level, search_class.type,
                                  search_class.has_filter || may_lack_rows),

@@ -36,6 +36,13 @@ TEST(EffortLevelsTest, ScansAllListsWithoutACalibration) {
   }
 }
 
+TEST(EffortLevelsTest, CentralQueriesHaveHeadroomOverTheirTrials) {
+  const SearchClass central{.type = QueryType::kCentral};
+  EXPECT_EQ(EffortLevels{.trial_level = 40}.GetLevel(central), 40);
+  const std::vector<EffortLevel> calibrated(kBucketKs.size(), 40);
+  EXPECT_EQ(EffortLevels{.central_levels = calibrated}.GetLevel(central), 52);
+}
+
 TEST(EffortLevelsTest, AuditsRemoveTheHeadroomButKeepTheCalibratedLevel) {
   const std::vector<EffortLevel> calibrated(kBucketKs.size(), 7);
   std::vector<EffortLevel> audited(SearchClass::kCount);

@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kListsPerSeedList = 128;
 constexpr size_t kMinSeededWorkerCount = 4;
 
+// Keys rise steeply beyond the cutoff. Where it suits the query, the last one
+// is about 1.1 times as great; see journal/scan-margins.md.
+constexpr double kMaxKeyPerCutoff = 1.3;
+
 }  // namespace
 
 QueryPlan::QueryPlan(const SearchSetup& setup, QueryInput& input,
@@ -81,10 +85,19 @@ void QueryPlan::BeginRound(ProbeRange range) {
   step_ = is_routed_ ? SearchStep::kRoute : SearchStep::kScanUnrouted;
 }
 
+bool QueryPlan::AreHitsBeyondCutoff() const {
+  if (margins_.cutoff == ScanMargins{}.cutoff) return false;
+  // The spare candidates depend on a predicted threshold.
+  const size_t count = setup_->GetDecisiveCount();
+  return matches_.candidates.size() < count ||
+         matches_.candidates[count - 1].key >
+             kMaxKeyPerCutoff * margins_.cutoff;
+}
+
 void QueryPlan::BeginRuleRound(std::vector<uint32_t> ranks) {
-  // A further round shows that the hits lie farther than the cutoff assumed, as
-  // after deletes, so it also repeats the first round without one.
-  if (margins_.cutoff != ScanMargins{}.cutoff && !is_first_round_) {
+  // If the hits lie much farther than the cutoff assumed, as after deletes, a
+  // further round also repeats the first one without it.
+  if (!is_first_round_ && AreHitsBeyondCutoff()) {
     for (uint32_t rank = range_.begin; rank < range_.end; ++rank) {
       if (!range_.IsSkipped(rank)) ranks.push_back(rank);
     }

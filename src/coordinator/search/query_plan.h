@@ -123,6 +123,8 @@ class QueryPlan {
   };
 
   ScanMargins ChooseMargins() const;
+  // Requires the candidates in the order in which the rule leaves them.
+  bool AreHitsBeyondCutoff() const;
   void BeginRuleRound(std::vector<uint32_t> ranks);
   // Prepares for a round that scans the earlier rounds' lists again.
   void DiscardRounds();

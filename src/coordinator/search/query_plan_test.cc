@@ -396,27 +396,31 @@ TEST(QueryPlanTest,
   }
 }
 
-TEST(QueryPlanTest, LaterRoundOfTheRuleRepeatsTheFirstWithoutItsCutoff) {
-  PlanFixture fixture;
-  fixture.AddRule();
-  ProbeGoal& goal = fixture.setup.rule.value().goal;
-  goal.permitted_miss = 1e-6;
-  goal.calibrated_row_count = 1'000'000;
-  fixture.setup.goal = goal;
-  QueryPlan plan(fixture.setup, fixture.input);
-  ApplyRule(fixture, plan);
-  RouteQuery(fixture, plan);
-  const size_t first_count = plan.GetLists().size();
-  EXPECT_TRUE(std::isfinite(plan.GetMargins().cutoff));
-  plan.RecordScan(MakeMatches(FillSample({17, 18, 19, 20, 21})));
-  ApplyRule(fixture, plan);
-  ASSERT_EQ(plan.GetNextStep(), SearchStep::kRoute);
-  RouteQuery(fixture, plan);
-  EXPECT_FALSE(std::isfinite(plan.GetMargins().cutoff));
-  EXPECT_EQ(plan.GetLists().front().list_id, 0);
-  EXPECT_GT(plan.GetLists().size(), first_count);
-  EXPECT_THAT(plan.GetMatches().candidates, testing::IsEmpty());
-  EXPECT_EQ(plan.ComputeMaxKey(), 21);
+TEST(QueryPlanTest, LaterRoundRepeatsTheFirstIfTheHitsLieFarBeyondItsCutoff) {
+  for (const bool are_hits_far : {false, true}) {
+    SCOPED_TRACE(are_hits_far);
+    PlanFixture fixture;
+    fixture.AddRule();
+    ProbeGoal& goal = fixture.setup.rule.value().goal;
+    goal.permitted_miss = 1e-6;
+    goal.calibrated_row_count = 1'000'000;
+    fixture.setup.goal = goal;
+    QueryPlan plan(fixture.setup, fixture.input);
+    ApplyRule(fixture, plan);
+    RouteQuery(fixture, plan);
+    const size_t first_count = plan.GetLists().size();
+    const double last_key = are_hits_far ? 41 : 21;
+    ASSERT_EQ(last_key > 1.3 * plan.GetMargins().cutoff, are_hits_far);
+    plan.RecordScan(MakeMatches(FillSample({17, 18, 19, 20, last_key})));
+    ApplyRule(fixture, plan);
+    ASSERT_EQ(plan.GetNextStep(), SearchStep::kRoute);
+    RouteQuery(fixture, plan);
+    EXPECT_FALSE(std::isfinite(plan.GetMargins().cutoff));
+    EXPECT_EQ(plan.GetLists().front().list_id, are_hits_far ? 0 : first_count);
+    EXPECT_GE(plan.GetLists().back().list_id, first_count);
+    EXPECT_EQ(plan.GetMatches().candidates.empty(), are_hits_far);
+    EXPECT_EQ(plan.ComputeMaxKey(), last_key);
+  }
 }
 
 TEST(QueryPlanTest, HighestLevelScansAllListsExactly) {
