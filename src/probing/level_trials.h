@@ -11,8 +11,8 @@
 
 namespace sivf {
 
-inline constexpr std::array<EffortLevel, 11> kTrialLevels = {
-    0, 5, 10, 16, kMaxEstimatedLevel, 28, 34, 40, 48, 56, kAllListsLevel};
+inline constexpr std::array<EffortLevel, 12> kTrialLevels = {
+    0, 5, 10, 16, kMaxEstimatedLevel, 28, 34, 40, 48, 56, 60, kAllListsLevel};
 
 // The searches of one query, by index into kTrialLevels.
 struct LevelTrial {
