@@ -37,6 +37,7 @@ Each entry records one design decision or one bug: the problem, the options with
 ## Recall
 
 - [Deciding per query which lists to scan](probe-rule.md): a network estimates each list's hits.
+- [The cost of audits and calibrations](audit-cost.md): references, budgets and small collections.
 - [One effort level per class of search](effort-levels.md): what calibration and audits adjust.
 - [Measuring the recall of real searches](measured-recall.md): sampling real queries.
 - [The recall suite](recall-suite.md): the cases that default searches must pass.
@@ -491,6 +492,8 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [retraining-replaces-supplied-centroids](bug-retraining-replaces-supplied-centroids.md),
 [second-full-compaction-rewrites](bug-second-full-compaction-rewrites.md),
 [short-absence-rewrites-collection](bug-short-absence-rewrites-collection.md),
+[central-headroom-cancelled](bug-central-headroom-cancelled.md),
+[emptied-lists-end-small-k](bug-emptied-lists-end-small-k.md),
 [shuffle-triggers-retraining](bug-shuffle-triggers-retraining.md),
 [training-fails-under-many-changes](bug-training-fails-under-many-changes.md),
 [waiting-drain-undoes-activate](bug-waiting-drain-undoes-activate.md)

@@ -53,7 +53,7 @@ Hence 1.14 for a loss of 2%, and 0.048 more per halving. The effort level sets t
 
 The cutoff assumes that the hits lie as near as those of stored rows. So filters, `dot`, unusual queries, small collections
 and an explicit `nprobe` have none. Deletes can move the hits outward too. The probe rule then asks for a further round, and
-that round repeats the first without the cutoff.
+that round repeats the first without the cutoff, [if the hits lie far beyond it](scan-margins.md).
 
 ## In a cluster
 

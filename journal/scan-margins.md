@@ -57,7 +57,8 @@ Between losses of 0.5% and 2%, the cost at equal recall is the same on both data
 So the cutoff's share of the accepted miss fell from 0.4 to 0.2: one calibration of `embedding` each gave 196 and 155 lists, and filtered searches scanned 360 and 288.
 
 - **Wrong guess:** that shared lists would be nearly free once fine lists prune. Ranking, the network and the fine codes cost about 2 µs per list.
-- **Not repeating the first round** when the rule adds a second, as it does for 11 to 15% of the queries, saves 3 to 4%. That round protects deleted categories, so it stays.
+- **Not repeating the first round** when the rule adds a second, as it does for 11 to 15% of these queries, saves 3 to 4% and loses 0.1% of the hits. But at 3M rows under writes, there were 45 further rounds per
+  100 queries. So the repetition now requires a last key above 1.3 times the cutoff; here its mean was 1.1. Queries of a deleted category then got 0.974 and 0.984 instead of 0.995.
 
 ## What remains of the overshoot
 
