@@ -62,8 +62,6 @@ The import ranks before the delete, so it has replaced that row, and the ID is a
 
 ## Open
 
-- An update cannot know the size of a segment's row, so one that would exceed 4,096 bytes is skipped. If the schema permits that size, the coordinator first reads the rows of an update by ID with a string or an array, and refuses those. The rest is a known issue.
-  A fix needs an upper bound per segment in the manifest, and a validated read whenever that bound plus the pending patches exceeds the limit.
 - An import's edits are not spilled to files, so 200 s of a feed of 10,000 changes per second fail it.
 - A fold rewrites the attributes of every segment with an update, at least once per 16 MB of updates. At billions of rows with uniform updates, that is too often.
 - A worker keeps a segment's original columns beside the folded ones and their encoding, until a merge. Overlays are outside the memory budget: an update by filter takes about 80 bytes plus a record per match until its fold.

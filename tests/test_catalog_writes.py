@@ -199,14 +199,54 @@ def test_invalid_writes_name_their_cause_and_change_nothing(collection):
     assert_attributes_equal_model(mirror)
 
 
-@pytest.mark.release_only  # The check gives up on a read that takes over a second.
-def test_update_that_would_exceed_the_row_limit_is_refused(collection):
-    mirror = create_mirror(collection, row_count=5)
-    mirror.update([(1, {"tags": ["a" * 1000] * 4})])
+def test_empty_patches_and_filters_without_matches_change_nothing(collection):
+    """An open import makes a delete by filter list the stored matches."""
+    mirror = create_mirror(collection, row_count=20)
     collection.post("compact")
-    rows = [{"id": row_id, "attributes": {"path": "a" * 100}} for row_id in range(2)]
-    assert_error(collection.send("update", rows=rows), 400, "INVALID_ARGUMENT", "rows[1]", "4096")
+    collection.post("imports")
+    mirror.update_by_filter({"and": []}, {})
+    with open_stub(collection.client) as stub:
+        clause = {"field": "listing", "gte": {"integer": 0}}
+        stub.Update(messages.UpdateRequest(collection=collection.name, filter=clause))
+        with expect_error("INVALID_ARGUMENT", "filter"):
+            stub.Delete(messages.DeleteRequest(collection=collection.name, filter={}))
+    assert_error(collection.send("delete", filter={}), 400, "INVALID_ARGUMENT", "filter")
+    for clause in [{"or": []}, {"not": {"and": []}}, {"field": "listing", "in": []}]:
+        mirror.delete_by_filter(clause)
     assert_attributes_equal_model(mirror)
+
+
+@pytest.mark.parametrize("publication_order", [(0, 1), (1, 0)])
+def test_deleted_row_of_a_later_import_replaces_that_of_an_earlier_one(
+    collection, publication_order
+):
+    create_mirror(collection, row_count=0)
+    job_ids = [collection.post("imports")["job_id"]]
+    collection.post("update", rows=[{"id": 2, "attributes": {"path": "first import"}}])
+    job_ids.append(collection.post("imports")["job_id"])
+    collection.post("delete", filter={"field": "listing", "eq": -1})
+    listings = [{0: 5, 1: -1, 2: 5, 3: -1}, {0: -1, 1: 6, 2: 6}]
+    for index in publication_order:
+        attributes = [{"listing": listing} for listing in listings[index].values()]
+        rows = list(listings[index]), np.ones((len(attributes), DIMENSION)), attributes
+        commit_import(collection, job_ids[index], rows)
+        collection.post("compact", full=True)
+    assert get_attributes(collection) == {1: {"listing": 6}, 2: {"listing": 6}}
+
+
+def test_updates_reach_a_segment_that_precedes_the_first_attribute(collection):
+    collection.create(1, auto_compaction=False)
+    mirror = MirroredCollection(collection)
+    mirror.import_rows(range(20), np.ones((20, 1)), [{}] * 20)
+    collection.client.call("PATCH", collection.path, {"attributes": {"price": "integer"}})
+    mirror.update([(row_id, {"price": row_id}) for row_id in range(10)])
+    mirror.delete_by_filter({"field": "price", "lt": 2})
+    mirror.update_by_filter({"not": {"field": "price", "gte": 0}}, {"price": 99})
+    for deleted_id in (5, 15):
+        assert collection.post("count", filter={"field": "price", "eq": 99})["row_count"] == 10
+        mirror.delete([deleted_id])
+        collection.post("compact")
+        assert_attributes_equal_model(mirror)
 
 
 def test_grpc_and_the_command_line_have_the_same_calls(collection):

@@ -87,14 +87,8 @@ absl::Status NormalizePatch(const AttributeSchema& schema, std::string& patch) {
 std::optional<std::string> ApplyPatch(std::string_view record,
                                       std::string_view patch) {
   std::string merged = MergeAttributes(record, patch, /*keeps_removals=*/false);
-  if (merged == record || merged.size() > kMaxAttributeRecordBytes) {
-    return std::nullopt;
-  }
+  if (merged == record) return std::nullopt;
   return merged;
-}
-
-size_t GetPatchedSize(std::string_view record, std::string_view patch) {
-  return MergeAttributes(record, patch, /*keeps_removals=*/false).size();
 }
 
 uint64_t ComputeNameMask(std::string_view patch) {

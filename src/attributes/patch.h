@@ -20,12 +20,9 @@ absl::Status AppendAttributeRemoval(std::string_view name, std::string& patch);
 absl::Status NormalizePatch(const AttributeSchema& schema, std::string& patch);
 
 // Returns the normalized `record` with the normalized `patch`. Returns nothing
-// if that equals `record` or exceeds kMaxAttributeRecordBytes.
+// if that equals `record`. The result may exceed kMaxAttributeRecordBytes.
 std::optional<std::string> ApplyPatch(std::string_view record,
                                       std::string_view patch);
-
-// Returns the size that `record` would have with `patch`, without a limit.
-size_t GetPatchedSize(std::string_view record, std::string_view patch);
 
 // Return a Bloom filter of the attribute names. If the results for a patch and
 // a filter share no bit, the patch does not change whether a row matches.

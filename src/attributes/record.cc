@@ -125,16 +125,17 @@ void AppendAttribute(const Attribute& attribute, std::string& record) {
   record.append(attribute.name).append(attribute.key);
 }
 
-absl::Status CheckAttributeRecordSize(size_t byte_count) {
-  if (byte_count <= kMaxAttributeRecordBytes) return absl::OkStatus();
-  return absl::InvalidArgumentError(
-      absl::StrFormat("exceeds the limit of %d bytes of attributes per row",
-                      kMaxAttributeRecordBytes));
+absl::Status CheckAttributeRecordSize(size_t byte_count,
+                                      size_t max_record_bytes) {
+  if (byte_count <= max_record_bytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "exceeds the limit of %d bytes of attributes per row", max_record_bytes));
 }
 
 absl::Status AppendAttributeValue(std::string_view name,
                                   const AttributeValue& value,
-                                  std::string& record) {
+                                  std::string& record,
+                                  size_t max_record_bytes) {
   const std::string key = EncodeAttributeKey(value);
   const size_t max_key_bytes = IsArrayType(GetAttributeType(value))
                                    ? kMaxAttributeRecordBytes
@@ -145,7 +146,8 @@ absl::Status AppendAttributeValue(std::string_view name,
         name.size(), key.size(), kMaxAttributeNameBytes, max_key_bytes));
   }
   SIVF_RETURN_IF_ERROR(CheckAttributeRecordSize(
-      record.size() + kAttributeHeaderBytes + name.size() + key.size()));
+      record.size() + kAttributeHeaderBytes + name.size() + key.size(),
+      max_record_bytes));
   AppendAttribute({name, GetAttributeType(value), key}, record);
   return absl::OkStatus();
 }

@@ -24,6 +24,8 @@ namespace sivf {
 
 inline constexpr size_t kMaxAttributeNameBytes = 64;
 inline constexpr size_t kMaxKeywordBytes = 1024;
+// Limits an upserted row, a patch and an array. Updates can enlarge a stored
+// row beyond it, up to GetMaxAttributeRecordBytes.
 inline constexpr size_t kMaxAttributeRecordBytes = 4096;
 inline constexpr size_t kAttributeHeaderBytes = 4;
 
@@ -65,13 +67,14 @@ struct Attribute {
 void AppendAttribute(const Attribute& attribute, std::string& record);
 
 // The message of an error continues a sentence about the last attribute.
-absl::Status CheckAttributeRecordSize(size_t byte_count);
+absl::Status CheckAttributeRecordSize(
+    size_t byte_count, size_t max_record_bytes = kMaxAttributeRecordBytes);
 
 // Returns InvalidArgument, with a message that continues a sentence about the
 // attribute, if the name, the value or the record would exceed its limit.
-absl::Status AppendAttributeValue(std::string_view name,
-                                  const AttributeValue& value,
-                                  std::string& record);
+absl::Status AppendAttributeValue(
+    std::string_view name, const AttributeValue& value, std::string& record,
+    size_t max_record_bytes = kMaxAttributeRecordBytes);
 
 // Removes and returns the first attribute of `record`, which may be arbitrary
 // bytes. Returns nothing if there is no complete one.

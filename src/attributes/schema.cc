@@ -101,10 +101,24 @@ AttributeSchema::const_iterator FindLowerBound(const AttributeSchema& schema,
       [&](const proto::AttributeField& field) { return field.name() < name; });
 }
 
+// Returns whether `max_added_bytes` of the attribute `name` has changed.
+bool RaiseFieldBytes(std::string_view name, size_t byte_count,
+                     AttributeSchema& schema) {
+  const auto field = FindLowerBound(schema, name);
+  if (field == schema.cend() || field->name() != name ||
+      field->max_added_bytes() >= byte_count) {
+    return false;
+  }
+  schema[static_cast<int>(field - schema.cbegin())].set_max_added_bytes(
+      static_cast<uint32_t>(byte_count));
+  return true;
+}
+
 // `text_byte_count` sums the bytes that timestamps gain as text. They count
-// towards the limit, since a backup must be able to write any stored row again.
+// towards the limit, so that an upserted row can be read and upserted again.
 absl::Status AppendConvertedAttribute(const AttributeSchema& schema,
                                       const Attribute& attribute,
+                                      size_t max_record_bytes,
                                       std::string& record,
                                       size_t& text_byte_count) {
   SIVF_ASSIGN_OR_RETURN(const proto::AttributeField* field,
@@ -115,7 +129,8 @@ absl::Status AppendConvertedAttribute(const AttributeSchema& schema,
   if (field->type() == proto::ATTRIBUTE_TIMESTAMP) {
     text_byte_count += kMaxTimestampBytes - key.size();
   }
-  return CheckAttributeRecordSize(record.size() + text_byte_count);
+  return CheckAttributeRecordSize(record.size() + text_byte_count,
+                                  max_record_bytes);
 }
 
 }  // namespace
@@ -166,13 +181,14 @@ absl::Status ExtendSchema(const AttributeSchema& added,
           "%s has the type %s, which cannot change to %s", subject,
           kAttributeTypeNames[(*declared)->type()], type_name));
     }
-    if (declared.ok()) continue;
     const absl::Status status =
-        DeclareAttribute(field.name(), type_name, schema);
+        declared.ok() ? absl::OkStatus()
+                      : DeclareAttribute(field.name(), type_name, schema);
     if (!status.ok()) {
       return absl::InvalidArgumentError(
           absl::StrFormat("%s %s", subject, GetMessage(status)));
     }
+    RaiseFieldBytes(field.name(), field.max_added_bytes(), schema);
   }
   return absl::OkStatus();
 }
@@ -208,7 +224,8 @@ absl::StatusOr<std::string> ConvertOperandToKey(
 }
 
 absl::Status NormalizeAttributeRecord(const AttributeSchema& schema,
-                                      std::string& record) {
+                                      std::string& record,
+                                      size_t max_record_bytes) {
   std::vector<Attribute> attributes;
   for (std::string_view rest = record;
        const std::optional<Attribute> attribute = TakeAttribute(rest);) {
@@ -222,8 +239,8 @@ absl::Status NormalizeAttributeRecord(const AttributeSchema& schema,
     const absl::Status status =
         i > 0 && attributes[i].name == attributes[i - 1].name
             ? absl::InvalidArgumentError("is given twice")
-            : AppendConvertedAttribute(schema, attributes[i], normalized,
-                                       text_byte_count);
+            : AppendConvertedAttribute(schema, attributes[i], max_record_bytes,
+                                       normalized, text_byte_count);
     if (status.ok()) continue;
     return absl::InvalidArgumentError(
         absl::StrFormat(".%s %s", attributes[i].name, GetMessage(status)));
@@ -232,13 +249,32 @@ absl::Status NormalizeAttributeRecord(const AttributeSchema& schema,
   return absl::OkStatus();
 }
 
+bool RaiseMaxAddedBytes(std::string_view record, AttributeSchema& schema) {
+  bool is_raised = false;
+  while (const std::optional<Attribute> attribute = TakeAttribute(record)) {
+    is_raised |= RaiseFieldBytes(
+        attribute->name,
+        kAttributeHeaderBytes + attribute->name.size() + attribute->key.size(),
+        schema);
+  }
+  return is_raised;
+}
+
 size_t GetMaxAttributeRecordBytes(const AttributeSchema& schema) {
+  size_t byte_count = kMaxAttributeRecordBytes;
+  for (const proto::AttributeField& field : schema) {
+    byte_count += field.max_added_bytes();
+  }
+  return std::min(byte_count, GetMaxDeclaredRecordBytes(schema));
+}
+
+size_t GetMaxDeclaredRecordBytes(const AttributeSchema& schema) {
   size_t byte_count = 0;
   for (const proto::AttributeField& field : schema) {
     byte_count += kAttributeHeaderBytes + field.name().size() +
                   GetMaxKeyBytes(field.type());
   }
-  return std::min(byte_count, kMaxAttributeRecordBytes);
+  return byte_count;
 }
 
 }  // namespace sivf

@@ -15,6 +15,12 @@ namespace sivf {
 
 inline constexpr size_t kMaxAttributeCount = 64;
 
+// No row of any schema is larger. It is the limit of an imported row, so that a
+// backup of rows that updates have enlarged can be restored.
+inline constexpr size_t kMaxStoredRecordBytes =
+    kMaxAttributeCount *
+    (kAttributeHeaderBytes + kMaxAttributeNameBytes + kMaxAttributeRecordBytes);
+
 // By proto::AttributeType.
 inline constexpr std::array<std::string_view, 8> kAttributeTypeNames = {
     "keyword", "float",     "integer",   "bool",
@@ -54,10 +60,20 @@ absl::StatusOr<std::string> ConvertOperandToKey(
 
 // Orders the attributes of `record` by name and converts them to their declared
 // types. Its errors begin with ".NAME", which extends the path of the record.
-absl::Status NormalizeAttributeRecord(const AttributeSchema& schema,
-                                      std::string& record);
+absl::Status NormalizeAttributeRecord(
+    const AttributeSchema& schema, std::string& record,
+    size_t max_record_bytes = kMaxAttributeRecordBytes);
 
-// Returns a bound on the size of a normalized record; 0 for an empty schema.
+// Raises each `max_added_bytes` to that attribute's size in `record`, which may
+// be a patch. Returns whether one has changed.
+bool RaiseMaxAddedBytes(std::string_view record, AttributeSchema& schema);
+
+// Returns a bound on the size of a stored record; 0 for an empty schema. Each
+// of its attributes is from one record within kMaxAttributeRecordBytes, or is
+// covered by `max_added_bytes`.
 size_t GetMaxAttributeRecordBytes(const AttributeSchema& schema);
+
+// Returns the bound that follows from the names and types alone.
+size_t GetMaxDeclaredRecordBytes(const AttributeSchema& schema);
 
 }  // namespace sivf

@@ -298,7 +298,7 @@ class BackupStreamSource final : public BackupSource {
         std::make_unique<CentroidReader>(std::move(centroids)),
         std::make_unique<StreamRowReader>(
             records_, dimension, row_count,
-            kMaxJsonBytesPerByte * GetMaxAttributeRecordBytes(schema))};
+            kMaxJsonBytesPerByte * GetMaxDeclaredRecordBytes(schema))};
   }
 
  private:

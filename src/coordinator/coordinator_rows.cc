@@ -37,6 +37,7 @@ absl::StatusOr<std::string> EncodeWrite(
   SIVF_RETURN_IF_ERROR(CheckVectors(settings, vectors));
   SIVF_RETURN_IF_ERROR(NormalizeAttributes(
       settings, vectors.attribute_records, "rows[#].attributes",
+      kMaxAttributeRecordBytes,
       *command.mutable_write_rows()->mutable_upsert_attribute_records()));
   *command.mutable_write_rows()->mutable_upsert_vectors() =
       ViewAsBytes(vectors.values);
@@ -103,9 +104,8 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
     SetWriteIdentity(session->index, *identity, *command.mutable_write_rows());
   }
   if (edit != nullptr) {
-    SIVF_CO_RETURN_IF_ERROR(
-        co_await PrepareEdit(search_context, tail_passes, collection, *edit,
-                             *command.mutable_write_rows()));
+    co_await PrepareEdit(search_context, tail_passes, collection, *edit,
+                         *command.mutable_write_rows());
   }
   if (!vectors.values.empty()) {
     SIVF_CO_RETURN_IF_ERROR(
@@ -250,6 +250,13 @@ Task<SearchBatcher::Results> CheckAndSearch(
   SIVF_CO_RETURN_IF_ERROR(CheckVectors(settings, request.queries));
   const MatrixView queries{request.queries.values, settings.dimension()};
   SearchOptions options = request.options;
+  if (options.includes_attributes) {
+    SIVF_CO_RETURN_IF_ERROR(
+        CheckResponseAttributeBytes(settings, options.k, kMaxK));
+    SIVF_CO_RETURN_IF_ERROR(CheckResponseAttributeBytes(
+        settings, request.queries.sizes.size() * options.k,
+        kMaxHitsWithAttributes));
+  }
   if (filter != nullptr) {
     SIVF_CO_ASSIGN_OR_RETURN(
         options, co_await AddFilterByDeadline(

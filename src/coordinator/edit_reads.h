@@ -1,4 +1,4 @@
-// The reads that precede some edits. Neither fails an edit whose rows are
+// The read that precedes a delete by filter. It fails no edit whose rows are
 // unreachable: the log decides.
 
 #pragma once
@@ -12,12 +12,9 @@
 namespace sivf {
 
 // For a delete by filter beside an import, sets `write.stored_matches` if they
-// can be listed. For keywords and arrays by ID, yields InvalidArgument if one
-// would make a row exceed kMaxAttributeRecordBytes. Otherwise reads nothing.
-Task<absl::Status> PrepareEdit(const SearchContext& context,
-                               TailPassQueue& tail_passes,
-                               Collection& collection,
-                               const EditRequest& request,
-                               proto::WriteRows& write);
+// can be listed. Otherwise reads nothing.
+Task<> PrepareEdit(const SearchContext& context, TailPassQueue& tail_passes,
+                   Collection& collection, const EditRequest& request,
+                   proto::WriteRows& write);
 
 }  // namespace sivf

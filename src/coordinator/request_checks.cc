@@ -99,12 +99,13 @@ absl::Status CheckVectors(const proto::CollectionSettings& settings,
 absl::Status NormalizeAttributes(
     const proto::CollectionSettings& settings,
     const std::vector<std::string>& records, const std::string& field_name,
+    size_t max_record_bytes,
     google::protobuf::RepeatedPtrField<std::string>& normalized) {
   normalized.Clear();
   for (size_t index = 0; index < records.size(); ++index) {
     std::string record = records[index];
-    const absl::Status status =
-        NormalizeAttributeRecord(settings.attributes(), record);
+    const absl::Status status = NormalizeAttributeRecord(
+        settings.attributes(), record, max_record_bytes);
     if (!status.ok()) {
       return absl::InvalidArgumentError(
           absl::StrReplaceAll(field_name, {{"#", std::to_string(index)}})
@@ -113,6 +114,22 @@ absl::Status NormalizeAttributes(
     SetAttributeRecord(normalized, index, record);
   }
   return absl::OkStatus();
+}
+
+absl::Status CheckResponseAttributeBytes(
+    const proto::CollectionSettings& settings, size_t row_count,
+    size_t max_row_count) {
+  // With the largest vectors, kMaxRowsPerRequest such rows fit one message.
+  constexpr size_t kBytesPerRow = 2 * kMaxAttributeRecordBytes;
+  const size_t record_bytes = GetMaxAttributeRecordBytes(settings.attributes());
+  const size_t max_bytes = max_row_count * kBytesPerRow;
+  if (record_bytes <= kBytesPerRow || row_count * record_bytes <= max_bytes) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(absl::StrFormat(
+      "the request reads the attributes of %d rows, expected at most %d, since "
+      "a row of this collection may have %d bytes of attributes",
+      row_count, max_bytes / record_bytes, record_bytes));
 }
 
 absl::Status CheckReplicationFactor(uint32_t replication_factor,

@@ -39,7 +39,14 @@ absl::Status CheckVectors(const proto::CollectionSettings& settings,
 absl::Status NormalizeAttributes(
     const proto::CollectionSettings& settings,
     const std::vector<std::string>& records, const std::string& field_name,
+    size_t max_record_bytes,
     google::protobuf::RepeatedPtrField<std::string>& normalized);
+
+// Returns InvalidArgument if the attributes of `row_count` rows could exceed
+// the memory for a response of `max_row_count` rows. That needs large updates.
+absl::Status CheckResponseAttributeBytes(
+    const proto::CollectionSettings& settings, size_t row_count,
+    size_t max_row_count);
 
 // Returns InvalidArgument unless the cluster has enough workers.
 absl::Status CheckReplicationFactor(uint32_t replication_factor,

@@ -11,6 +11,7 @@
 #include "base/async.h"
 #include "base/bytes.h"
 #include "base/lowest_ids.h"
+#include "coordinator/request_checks.h"
 #include "metadata/manifest.h"
 #include "rpc/rpc.h"
 
@@ -112,6 +113,8 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
                                           const ReadScope& scope,
                                           const std::vector<RowId>& ids,
                                           bool includes_vectors) {
+  SIVF_CO_RETURN_IF_ERROR(CheckResponseAttributeBytes(
+      scope.snapshot.manifest->settings(), ids.size(), kMaxRowsPerRequest));
   struct RowBytes {
     bool is_found = false;
     std::string_view vector;

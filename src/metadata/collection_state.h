@@ -66,7 +66,7 @@ class CollectionState {
   // changes. Otherwise fails the imports that alone would leave none.
   absl::Status ReserveHistory(size_t change_count);
 
-  // The next six are in collection_state_edits.cc.
+  // The next seven are in collection_state_edits.cc.
   absl::Status EditRows(const proto::WriteRows& write);
 
   // A delete by filter also removes the imported rows whose stored row matches.
@@ -79,6 +79,9 @@ class CollectionState {
 
   // Fails the imports that alone would leave none.
   void FailImportsAtEditLimit(const proto::RowEdit& edit);
+
+  // Keeps GetMaxAttributeRecordBytes valid for the rows that `edit` enlarges.
+  void RaiseRecordBound(const proto::RowEdit& edit);
 
   // Calls `visit` for the live tail rows with their records as of the
   // transaction that locks the tail, which a flush reads, or else the latest.

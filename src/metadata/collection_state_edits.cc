@@ -93,6 +93,7 @@ absl::Status CollectionState::EditRows(const proto::WriteRows& write) {
   }
 
   FailImportsAtEditLimit(edit);
+  RaiseRecordBound(edit);
   for (const RowId id : superseded_ids) changes_.RecordChange(id, index_);
   first_write_index_ = std::min(first_write_index_, index_);
   for (const auto& [id, patch] : rows) {
@@ -166,6 +167,18 @@ void CollectionState::FailImportsAtEditLimit(const proto::RowEdit& edit) {
   }
   ManifestContents contents = GetManifestContents(manifest_);
   FailImportsBeforeEdits(edits, max_load, index_, contents.header);
+  SetManifest(AssembleManifest(std::move(contents)));
+}
+
+void CollectionState::RaiseRecordBound(const proto::RowEdit& edit) {
+  AttributeSchema schema = manifest_->settings().attributes();
+  bool is_raised = false;
+  for (const std::string& patch : edit.patches()) {
+    is_raised |= RaiseMaxAddedBytes(patch, schema);
+  }
+  if (!is_raised) return;
+  ManifestContents contents = GetManifestContents(manifest_);
+  *contents.header.mutable_settings()->mutable_attributes() = std::move(schema);
   SetManifest(AssembleManifest(std::move(contents)));
 }
 

@@ -82,6 +82,20 @@ def test_import_reads_an_export_back_unchanged(shared_cluster, client, name, oth
     assert (copy.describe()["metric"], copy.describe()["attributes"]) == ("dot", SCHEMA)
 
 
+def test_import_reads_back_a_row_that_updates_have_enlarged(
+    shared_cluster, client, name, other_name, tmp_path
+):
+    source = client.create_collection(name, 1, attributes={"tags": "keyword[]", "title": "keyword"})
+    source.upsert([0], [[1]], [{"tags": ["a" * 1000] * 4}])
+    source.update([0], [{"title": "b" * 1000}])
+    for module, collection_name in [("_export_command", name), ("_import_command", other_name)]:
+        arguments = [module, "--collection", collection_name, "rows.parquet"]
+        result = run_module(shared_cluster, *arguments, directory=tmp_path)
+        assert result.returncode == 0, result.stderr
+    copy = client.get_collection(other_name)
+    assert copy.scan().attributes == [{"tags": ["a" * 1000] * 4, "title": "b" * 1000}]
+
+
 def test_export_pages_through_a_filter_and_leaves_no_partial_file(
     client, name, tmp_path, monkeypatch
 ):

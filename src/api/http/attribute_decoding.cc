@@ -247,12 +247,13 @@ JsonDecoder MakeSchemaDecoder(AttributeSchema& schema) {
   });
 }
 
-JsonDecoder MakeAttributesDecoder(std::function<std::string&()> get_record) {
-  return MakeNamedValuesDecoder([&get_record](const std::string& name) {
-    return MakeRowValueDecoder(
-        [get_record, &name](const AttributeValue& value) {
-          return AppendAttributeValue(name, value, get_record());
-        });
+JsonDecoder MakeAttributesDecoder(std::function<std::string&()> get_record,
+                                  size_t max_record_bytes) {
+  return MakeNamedValuesDecoder([&](const std::string& name) {
+    return MakeRowValueDecoder([get_record, max_record_bytes,
+                                &name](const AttributeValue& value) {
+      return AppendAttributeValue(name, value, get_record(), max_record_bytes);
+    });
   });
 }
 
@@ -282,8 +283,8 @@ JsonDecoder MakeFilterDecoder(std::optional<FilterExpression>& filter) {
 absl::StatusOr<std::vector<std::string>> DecodeAttributeArray(
     std::string_view text, size_t row_count) {
   std::vector<std::string> records;
-  JsonDecoder row =
-      MakeAttributesDecoder([&]() -> std::string& { return records.back(); });
+  JsonDecoder row = MakeAttributesDecoder(
+      [&]() -> std::string& { return records.back(); }, kMaxStoredRecordBytes);
   row.begin_object = [&] {
     records.emplace_back();
     return absl::OkStatus();

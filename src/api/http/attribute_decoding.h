@@ -20,7 +20,9 @@ namespace sivf {
 JsonDecoder MakeSchemaDecoder(AttributeSchema& schema);
 
 // Decodes one row's attributes into the record that `get_record` returns.
-JsonDecoder MakeAttributesDecoder(std::function<std::string&()> get_record);
+JsonDecoder MakeAttributesDecoder(
+    std::function<std::string&()> get_record,
+    size_t max_record_bytes = kMaxAttributeRecordBytes);
 
 // The same for a patch, in which null removes an attribute.
 JsonDecoder MakePatchDecoder(std::function<std::string&()> get_patch);
@@ -28,6 +30,7 @@ JsonDecoder MakePatchDecoder(std::function<std::string&()> get_patch);
 JsonDecoder MakeFilterDecoder(std::optional<FilterExpression>& filter);
 
 // Returns the records of a JSON array of `row_count` attribute objects.
+// They are stored rows, so each may have kMaxStoredRecordBytes.
 absl::StatusOr<std::vector<std::string>> DecodeAttributeArray(
     std::string_view text, size_t row_count);
 

@@ -301,6 +301,11 @@ Service::Result<CollectionDescription> Coordinator::DescribeCollection(
                 ReadKind::kMetadata);
           }));
   description.name = std::move(collection_name);
+  // These follow from the rows, so they must not distinguish two settings.
+  for (proto::AttributeField& field :
+       *description.settings.mutable_attributes()) {
+    field.clear_max_added_bytes();
+  }
   description.log_node_ids = std::move(log_node_ids);
   description.recall = recall;
   co_return description;

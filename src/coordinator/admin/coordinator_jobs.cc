@@ -64,10 +64,11 @@ bool IsCreatedByRestore(const ClusterView& view, const Collection& collection,
          entry->second.restore_token() == restore_token;
 }
 
-// Also describes the rows in `info`.
+// Also describes the rows in `info`. If a row exceeds kMaxAttributeRecordBytes
+// and the schema does not cover it, sets `raised_schema` to one that does.
 absl::StatusOr<proto::Rows> EncodePart(
     const proto::CollectionSettings& settings, ImportPart part,
-    proto::ImportPartInfo& info) {
+    proto::ImportPartInfo& info, AttributeSchema& raised_schema) {
   const size_t row_count = part.rows.GetVectors().GetRowCount();
   const RequestVectors vectors{
       std::move(part.rows.values),
@@ -79,7 +80,15 @@ absl::StatusOr<proto::Rows> EncodePart(
   proto::Rows rows;
   SIVF_RETURN_IF_ERROR(NormalizeAttributes(
       settings, part.rows.attribute_records,
-      vectors.field_name + ": attributes", *rows.mutable_attribute_records()));
+      vectors.field_name + ": attributes", kMaxStoredRecordBytes,
+      *rows.mutable_attribute_records()));
+  AttributeSchema schema = settings.attributes();
+  bool is_raised = false;
+  for (const std::string& record : rows.attribute_records()) {
+    if (record.size() <= kMaxAttributeRecordBytes) continue;
+    is_raised |= RaiseMaxAddedBytes(record, schema);
+  }
+  if (is_raised) raised_schema = std::move(schema);
   rows.mutable_ids()->Add(part.rows.ids.begin(), part.rows.ids.end());
   *rows.mutable_vectors() = ViewAsBytes(vectors.values);
   DescribePartIds(std::move(part.rows.ids), info);
@@ -229,11 +238,20 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   request.set_collection_id(job.collection->GetId());
   request.set_job_id(job.job_id);
   const auto manifest = job.collection->GetLatestSnapshot().manifest;
+  proto::Command extension;
+  AttributeSchema& raised_schema =
+      *extension.mutable_update_settings()->mutable_added_attributes();
   SIVF_CO_ASSIGN_OR_RETURN(
       *request.mutable_rows(),
       co_await RunOn(context_.loop, context_.disk_executor, [&] {
-        return EncodePart(manifest->settings(), std::move(part), info);
+        return EncodePart(manifest->settings(), std::move(part), info,
+                          raised_schema);
       }));
+  // Every reader of the part then has a valid bound on the size of its rows.
+  if (!raised_schema.empty()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        (co_await job.collection->Propose(extension, deadline)).status());
+  }
   const absl::Status status = co_await StagePart(
       context_, directory_, is_reachable, request, deadline, info);
   // The worker's directory has vanished, which must not read as a missing job.

@@ -6,7 +6,7 @@
 #include <string_view>
 #include <utility>
 
-#include "attributes/record.h"
+#include "attributes/schema.h"
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "kernels/float16.h"
@@ -158,7 +158,7 @@ absl::StatusOr<std::vector<std::string>> PartFile::ReadAttributeRecords(
   // A corrupt entry must not cause a large allocation.
   bytes.resize(std::min(entries.back().offset + entries.back().byte_count -
                             entries.front().offset,
-                        entries.size() * kMaxAttributeRecordBytes));
+                        entries.size() * kMaxStoredRecordBytes));
   SIVF_RETURN_IF_ERROR(file_->ReadAt(entries.front().offset, bytes));
   std::string_view rest = bytes;
   for (const AttributeEntry& entry : entries) {

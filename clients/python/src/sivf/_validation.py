@@ -34,6 +34,7 @@ MAX_ID = 2**64 - 1
 MAX_DIMENSION = 4096
 MAX_KEYWORD_BYTES = 1024
 MAX_ATTRIBUTE_BYTES_PER_ROW = 4096
+MAX_ARRAY_BYTES = 4096
 # The server counts these bytes per attribute, besides its name and value.
 ATTRIBUTE_HEADER_BYTES = 4
 ELEMENT_HEADER_BYTES = 2
@@ -222,8 +223,13 @@ def check_vectors(vectors: NDArray[np.float32], metric: Metric, first_row: int =
 
 
 def check_attributes(
-    attributes: Sequence[Attributes], schema: Mapping[str, AttributeType], first_row: int = 0
+    attributes: Sequence[Attributes],
+    schema: Mapping[str, AttributeType],
+    first_row: int = 0,
+    *,
+    is_import: bool = False,
 ) -> None:
+    """An import limits only each value, since updates can enlarge a row that it copies."""
     for row, values in enumerate(attributes, first_row):
         byte_count = 0
         for name, value in values.items():
@@ -238,13 +244,14 @@ def check_attributes(
                     f"attribute {name!r} of row {row} is {actual!r:.80}, expected a value of type"
                     f" {schema[name]}" + (", with an offset" if schema[name] == "timestamp" else "")
                 )
-            if value_bytes > MAX_KEYWORD_BYTES and not isinstance(value, list):
+            max_bytes = MAX_ARRAY_BYTES if isinstance(value, list) else MAX_KEYWORD_BYTES
+            if value_bytes > max_bytes:
                 raise InvalidArgumentError(
                     f"attribute {name!r} of row {row} has {value_bytes} bytes, expected at most"
-                    f" {MAX_KEYWORD_BYTES}"
+                    f" {max_bytes}"
                 )
             byte_count += ATTRIBUTE_HEADER_BYTES + len(name.encode()) + value_bytes
-        if byte_count > MAX_ATTRIBUTE_BYTES_PER_ROW:
+        if byte_count > MAX_ATTRIBUTE_BYTES_PER_ROW and not is_import:
             raise InvalidArgumentError(
                 f"the attributes of row {row} have {byte_count} bytes, expected at most"
                 f" {MAX_ATTRIBUTE_BYTES_PER_ROW}"

@@ -385,7 +385,7 @@ class _Importer:
             with report_file_errors(shard.vectors.path):
                 check_vectors(rows.vectors, metric, first_row)
             with report_file_errors(shard.paths[-1]):
-                check_attributes(rows.attributes, schema, first_row)
+                check_attributes(rows.attributes, schema, first_row, is_import=True)
             if len(encode_json(rows.attributes)) > MAX_PART_ATTRIBUTE_BYTES:
                 self._part_rows = min(self._part_rows, MAX_PART_ROWS_WITH_LARGE_ATTRIBUTES)
             if checks_ids:
