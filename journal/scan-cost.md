@@ -84,3 +84,24 @@ did the projection, presumably since a request held few queries. With a linger o
 
 `engine_benchmark` takes its cutoff from the approximate order of `SelectLists`, so 10 of 2,000 `catalog` results differed
 between instruction sets, before these changes too. Without a cutoff, none did.
+
+## Against Faiss, on held-out text embeddings
+
+One run at commit `61fa893` on one core, at a load of 40 to 50, on 500k x 768 real text embeddings that no change was tuned
+on. The script chooses each engine's search settings, as in [list-codec.md](list-codec.md). Recall@50 was 0.954 to 0.955.
+Queries per second are medians and ranges of 3 interleaved rounds.
+
+```sh
+scripts/compare-faiss --lists 2048 --sivf-lists 707 --rounds 3 --instruction-sets avx2 avx512 --jobs 3 \
+  --dataset TEXT --codecs 'sivf|PCAR384,PQ192x4fs|PCAR192,PQ192x4fs'
+```
+
+| Mode | sivf | Faiss IVF-PQ | Ratio |
+|---|---|---|---|
+| AVX2, batch | 4,469 (4,043 to 4,545) | 2,477 (2,306 to 2,488) | 1.80 |
+| AVX2, single | 3,946 (3,727 to 4,055) | 1,538 (1,454 to 1,624) | 2.57 |
+| AVX-512, batch | 6,071 (5,768 to 6,554) | 3,003 (2,830 to 3,196) | 2.02 |
+| AVX-512, single | 4,669 (4,632 to 4,913) | 1,573 (1,529 to 1,599) | 2.97 |
+
+The target of 3 times Faiss is missed in all four. Faiss had one list count and two codecs, so a full sweep can only lower
+these ratios. SymphonyQG was not run.
