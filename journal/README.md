@@ -493,7 +493,6 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [second-full-compaction-rewrites](bug-second-full-compaction-rewrites.md),
 [short-absence-rewrites-collection](bug-short-absence-rewrites-collection.md),
 [central-headroom-cancelled](bug-central-headroom-cancelled.md),
-[emptied-lists-end-small-k](bug-emptied-lists-end-small-k.md),
 [shuffle-triggers-retraining](bug-shuffle-triggers-retraining.md),
 [training-fails-under-many-changes](bug-training-fails-under-many-changes.md),
 [waiting-drain-undoes-activate](bug-waiting-drain-undoes-activate.md)

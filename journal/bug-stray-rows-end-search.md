@@ -9,6 +9,8 @@ of 0.78 to 0.91 in four of seven cases, while recall@10 was 0.97 or more. Nearly
 was satisfied. The 32 sampled rows were far, but the [check for absent rows](bug-emptied-lists-mislead-probe-rule.md) examined only their lists.
 
 **Wrong guesses.** The loss remained without the cutoff. Widening until 32 rows are found changed nothing, since the lists had more.
+Counting a list as emptied if its mean row would be nearer than the sample's last seemed to work, but that build also had the fix below. Alone, it left
+recall@1 at 0.74 to 0.82 for the worst category in three runs, so it was removed.
 
 **Fix.** Where rows may be absent, an unfiltered search for fewer than 32 hits also doubles its lists while the estimate for the sample expects over 15%
 of it elsewhere. Near copies of the query are exempt, and so is `dot`, which showed no loss.

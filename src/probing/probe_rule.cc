@@ -64,9 +64,6 @@ constexpr size_t kMaxGrowthFactor = 16;
 
 constexpr uint32_t kMinSampleSize = 32;
 
-// One in this many rows of a list is surely nearer than the mean row.
-constexpr double kMinRowsPerSampledRow = 4;
-
 // Lists count as emptied if the estimate for the sample expects more than this
 // share of it elsewhere, and more than this multiple of the permitted miss.
 // Hits below this part of the sample's last key are near copies of the query,
@@ -221,10 +218,6 @@ class ProbeRule {
   ProbeDecision DecideAtLevel(EffortLevel level, QueryType type) {
     effort_ = GetEffort(level);
     ProbeDecision decision = SelectLists();
-    if (decision.action == ProbeDecision::Action::kFinish &&
-        AreMostScannedListsEmptied()) {
-      decision = Widen();
-    }
     decision.query_type = type;
     return decision;
   }
@@ -264,36 +257,6 @@ class ProbeRule {
       }
     }
     return ScanLists(is_selected);
-  }
-
-  // The few remaining rows of such lists do not show where the nearest rows
-  // are. An intact list has a whole sample that is nearer than its mean row.
-  bool AreMostScannedListsEmptied() const {
-    if (!goal_.may_lack_rows || goal_.has_filter ||
-        !progress_.sample_evidence.has_value()) {
-      return false;
-    }
-    const double min_row_count = kMinRowsPerSampledRow * GetSampleSize(goal_.k);
-    for (size_t model = 0; model < models_.size(); ++model) {
-      const ListStatistics& statistics = models_[model];
-      if (statistics.metric == Metric::kDot || !statistics.HasSummaries())
-        continue;
-      const ListRanking& ranking = rankings_[model];
-      size_t emptied_count = 0;
-      for (size_t rank = 0; rank < ranking.list_ids.size(); ++rank) {
-        if (!IsScanned(rank)) continue;
-        const auto [row_count, radius] =
-            statistics.GetSummary(ranking.list_ids[rank]);
-        const double mean_distance =
-            ranking.distances[rank] + (radius * radius);
-        if (row_count >= min_row_count &&
-            mean_distance < progress_.sample_evidence->last_key) {
-          ++emptied_count;
-        }
-      }
-      if (2 * emptied_count > scanned_list_count_) return true;
-    }
-    return false;
   }
 
   bool IsCentral() const { return progress_.query_type == QueryType::kCentral; }

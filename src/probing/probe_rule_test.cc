@@ -165,28 +165,6 @@ TEST(ProbeRuleTest, ContinuesIfOneNearHitLiesAmongDistantRows) {
   EXPECT_EQ(decide(0, 3.5 * near_key), Action::kFinish);
 }
 
-TEST(ProbeRuleTest, WidensIfTheSampleIsFartherThanTheMeanRowsOfMostLists) {
-  const TestLists lists;
-  constexpr size_t kScannedCount = 24;
-  const ListRanking ranking = lists.Rank(kListCount);
-  const double radius = lists.statistics.GetSummary(0).radius;
-  const double mean_distance =
-      ranking.distances[kScannedCount] + (radius * radius);
-  // One near hit satisfies the estimate. All others lie in the same list.
-  std::vector<Candidate> rows(
-      GetSampleSize(1),
-      {.key = mean_distance, .list_index = ranking.list_ids[0]});
-  rows.front().key = 0.1 * ranking.distances[0];
-  ProbeProgress progress = MakeProgress(kScannedCount, std::nullopt);
-  progress.RecordCandidates(rows, 1);
-  ProbeGoal goal = MakeGoal(1);
-  EXPECT_EQ(lists.Decide(goal, progress).action, Action::kFinish);
-
-  goal.may_lack_rows = true;
-  EXPECT_EQ(lists.Decide(goal, progress).ranks.size(),
-            (kWideningFactor - 1) * kScannedCount);
-}
-
 TEST(ProbeRuleTest, RanksDeeperIfTheOmittedListsMatter) {
   EXPECT_EQ(TestLists().Decide(MakeGoal(10'000, 14, 0.01), {}, 32),
             (ProbeDecision{.action = Action::kRankDeeper, .depth = 128}));
