@@ -77,6 +77,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Latency spikes from maintenance](maintenance-spikes.md): pacing flushes and merges.
 - [How background threads yield a core](background-scheduling.md): CPU policies that were measured and rejected.
 - [Which work a query thread takes first](priority-steps.md): a second queue for short steps, and where the cores go at the limit.
+- [The sustained rate on one machine](main-job-rates.md): every alternating run against `b5c54c8`.
 - [Jobs that stall](job-stalls.md): causes of slow jobs after faults.
 - [Import straight into the serving layout](direct-import.md): parts, runs and shards.
 - [Publishing an import](import-publication.md): an atomic upsert of billions of IDs.
