@@ -83,6 +83,13 @@ def test_fixture_has_every_kind_of_file(version, fixture_directory):
     assert any(segment["list_begin"] >= 8 for segment in description["segments"])
 
 
+def count_holders(description: dict) -> list[dict]:
+    """Returns the segments with the number of their holders, which rebalancing may replace."""
+    return [
+        segment | {"node_ids": len(set(segment["node_ids"]))} for segment in description["segments"]
+    ]
+
+
 def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_directory, start_cluster):
     directory = fixture_directory / "cluster"
     port = read_json(directory / "cluster.json")["port"]
@@ -94,8 +101,9 @@ def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_director
         for node_id in cluster.node_ids:
             collection = cluster.get_collection(name, node_id)
             description = collection.describe()
-            for field in expected["description"].keys() - CHANGING_FIELDS:
+            for field in expected["description"].keys() - CHANGING_FIELDS - {"segments"}:
                 assert description[field] == expected["description"][field], (name, field)
+            assert count_holders(description) == count_holders(expected["description"]), name
             results = collection.search_batch(
                 expected["queries"], k=10, nprobe=2, precision="exact"
             )

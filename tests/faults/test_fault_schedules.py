@@ -95,7 +95,11 @@ def test_keeps_promises_in_searches_with_a_seed_round(start_cluster):
             loaded.recorder.send_search(node_index, nprobe=LIST_COUNT // 2, allow_partial=True)
             return count_seed_rounds(node_id) > initial_count
 
-        wait_until(has_new_seed_round, f"{node_id} runs a seed round", MAX_OUTAGE_S)
+        try:
+            wait_until(has_new_seed_round, f"{node_id} runs a seed round", MAX_OUTAGE_S)
+        except AssertionError as error:
+            error.add_note(str(cluster.get_collection(COLLECTION, node_id).describe()["segments"]))
+            raise
 
     with LoadedCluster(cluster, starts_jobs=False) as loaded:
         # A seed round needs shards of one fingerprint, which last only while no job runs.
