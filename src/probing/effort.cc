@@ -33,6 +33,12 @@ constexpr ScanMargins kUnmeasuredMargins = {1, kMaxMargins.row,
 constexpr uint64_t kMaxWideMarginRowCount = 50'000;
 constexpr ScanMargins kWideMargins = {2, 1.5, 1.5};
 
+// Among 300M rows, the default bounds of lists lose over 3% of the hits. There,
+// a further list costs a message to another worker, and a wider scan little.
+// See journal/400-workers.md.
+constexpr uint64_t kMinDenseRowCount = 32'000'000;
+constexpr ScanMargins kDenseMargins = {2, 1, 1};
+
 // The first hits lie farthest below their estimates. A default search is not
 // affected, since it orders more rows than these by their distances.
 constexpr uint32_t kMaxWideMarginK = 25;
@@ -134,6 +140,7 @@ ScanMargins SelectWiderMargins(const ScanMargins& left,
 
 ScanMargins GetSafeMargins(QueryType type, uint64_t row_count) {
   if (type == QueryType::kCentral) return kCentralMargins;
+  if (row_count >= kMinDenseRowCount) return kDenseMargins;
   return row_count <= kMaxWideMarginRowCount ? kWideMargins : ScanMargins{};
 }
 

@@ -72,6 +72,15 @@ constexpr double kMaxUnscannedSampleShare = 0.15;
 constexpr double kUnscannedSampleMissFactor = 3;
 constexpr double kNearCopyKeyShare = 0.25;
 
+// The network was not fitted on so many lists of so many rows, and spreads its
+// estimate over far more of them than hold hits. There, a level also limits the
+// lists that the estimate may demand: this many at level 0 for a top-50 search.
+// Late hits still widen a search. See journal/400-workers.md.
+constexpr size_t kMinLimitedListCount = 4096;
+constexpr double kMinLimitedRowsPerList = 4096;
+constexpr float kListLimitOfLevel0 = 24;
+constexpr double kDepthPerLimitedList = 1.5;
+
 // Returns the typical lists of `goal` relative to those of a top-50 search.
 // They grow with about the fourth root of k.
 double GetProbeFactor(const ProbeGoal& goal) {
@@ -215,8 +224,21 @@ class ProbeRule {
         goal_.may_lack_rows && row_count_ < kMaxHeadroomRowCount);
   }
 
+  // Returns the scanned lists at which the estimate counts as satisfied.
+  size_t GetListLimit(EffortLevel level) const {
+    if (goal_.has_filter || IsCentral() || models_.size() > 1 ||
+        list_count_ < kMinLimitedListCount ||
+        models_.front().GetMeanRowCount() < kMinLimitedRowsPerList) {
+      return SIZE_MAX;
+    }
+    return static_cast<size_t>(
+        kListLimitOfLevel0 * GetProbeFactor(goal_) *
+        ComputePowerOfTwo(static_cast<float>(level) / kLevelsPerHalving));
+  }
+
   ProbeDecision DecideAtLevel(EffortLevel level, QueryType type) {
     effort_ = GetEffort(level);
+    list_limit_ = std::max(GetListLimit(level), GetMinListCount());
     ProbeDecision decision = SelectLists();
     decision.query_type = type;
     return decision;
@@ -237,7 +259,7 @@ class ProbeRule {
       const HitEstimate& estimate = estimates_[model];
       const double miss_share = SumUnscannedShares(estimate.shares);
       const bool is_estimate_allowed =
-          IsCentral() ||
+          IsCentral() || scanned_list_count_ >= list_limit_ ||
           (scanned_list_count_ >= GetMinListCount() &&
            miss_share <= effort_.miss_tolerance * GetAllowedEstimate() *
                              GetConfidence(scanned_list_count_));
@@ -250,7 +272,9 @@ class ProbeRule {
         }
         DoubleLists(estimate, is_selected);
       } else if (estimate.shares.back() >
-                 kMaxRemainderShare * GetAllowedEstimate()) {
+                     kMaxRemainderShare * GetAllowedEstimate() &&
+                 static_cast<double>(depth_) <
+                     kDepthPerLimitedList * static_cast<double>(list_limit_)) {
         return RankDeeper();
       } else {
         SelectDensestLists(estimate, miss_share, is_selected);
@@ -475,6 +499,7 @@ class ProbeRule {
     const size_t min_list_count = GetMinListCount();
     for (; count < lists.size(); ++count) {
       const size_t total_count = scanned_list_count_ + count;
+      if (total_count >= list_limit_) break;
       if (total_count >= min_list_count &&
           miss_share <= GetAllowedEstimate() * GetConfidence(total_count)) {
         break;
@@ -529,6 +554,7 @@ class ProbeRule {
   // Per model. Empty if a round has yielded fewer than k rows.
   std::vector<HitEstimate> estimates_;
   Effort effort_;
+  size_t list_limit_ = SIZE_MAX;
 };
 
 }  // namespace

@@ -113,6 +113,35 @@ TEST(ProbeRuleTest, ScansFewerShardsOnlyIfThereAreMany) {
   EXPECT_EQ(lists.Decide(goal).ranks, all_ranks);
 }
 
+TEST(ProbeRuleTest, LevelLimitsTheEstimatedListsOnlyOfVeryLargeCollections) {
+  constexpr size_t kManyListCount = 4096;
+  TestLists lists;
+  lists.model =
+      RoutingModel::Create(Metric::kL2,
+                           {GenerateVectors(kManyListCount, 1, 1), kDimension})
+          .value();
+  const auto count_lists = [&](uint32_t rows_per_list, EffortLevel level) {
+    // Lists that overlap this much spread the estimate widely.
+    lists.summaries = EncodeListSummaries(std::vector<ListSummary>(
+        kManyListCount, {static_cast<float>(rows_per_list), 4}));
+    lists.statistics = {Metric::kL2, kManyListCount,
+                        rows_per_list * kManyListCount, lists.summaries};
+    return lists.Decide(MakeGoal(50, level, 0.001), {}, kManyListCount)
+        .ranks.size();
+  };
+  EXPECT_GT(count_lists(4000, 0), 48);
+  EXPECT_EQ(count_lists(5000, 0), 24);
+  EXPECT_EQ(count_lists(5000, 4), 48);
+}
+
+TEST(ProbeRuleTest, VeryLargeCollectionsHaveWiderListMargins) {
+  ProbeGoal goal = kGoal;
+  goal.calibrated_row_count = 10'000'000;
+  EXPECT_EQ(goal.GetMargins(QueryType::kOrdinary).list, 1);
+  goal.calibrated_row_count = 300'000'000;
+  EXPECT_EQ(goal.GetMargins(QueryType::kOrdinary).list, 2);
+}
+
 TEST(ProbeRuleTest, ContinuesOnlyIfTheHitsAreFarAway) {
   const TestLists lists;
   const size_t count = lists.Decide(kGoal).ranks.size();

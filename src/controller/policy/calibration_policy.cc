@@ -20,6 +20,9 @@ namespace {
 // large collection saves more by a lower level than the additional queries
 // cost.
 constexpr uint64_t kMaxQueryCount = 4096;
+// Each reference search reads from every worker. With 300M rows on 400 workers,
+// 4,096 queries took 12 minutes.
+constexpr uint64_t kMinHugeRowCount = 32'000'000;
 constexpr uint64_t kRowsPerQuery = 2500;
 
 // Leaves kMinCalibrationTrialCount trials even if a sample is a fifth smaller.
@@ -164,6 +167,8 @@ uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
   if (CountUnmarkedRows(manifest) <= kMaxCoarseCalibrationRowCount) {
     return kCoarseQueryCount;
   }
+  if (CountUnmarkedRows(manifest) >= kMinHugeRowCount)
+    return kMinCalibrationQueryCount;
   // The first shuffle is about to make this calibration obsolete.
   if (manifest.settings().auto_compaction() &&
       ShardLayout(manifest).GetShards().empty() &&
