@@ -23,3 +23,48 @@ One machine cannot give 400 workers a core each, nor hold their rows. So only se
 3. What limits that rate: the coordinators, the workers or the network?
 
 Ten machines with the same rows per worker come first, to check the script, the memory and the rate of the import.
+
+## Ten machines
+
+`1aecb9f`, ten workers, 7.5M × 768, one run. The import took 160 s, or 213 core-µs per row with generating the rows, and the calibration 90 s.
+With a worker paused for 4 s of 15, 400 queries/s had p99 53 ms at recall 0.956. At 1,000, 3% were refused.
+
+## 400 workers: the rows load, and target 12 is missed
+
+200 machines of 2 cores with two workers each; 3 control, 22 coordinator and 5 load machines of 4 cores; `embedding`, 300M × 768; 230 writes/s.
+The traffic is tunneled, and other tenants took up to half of a sampled machine's CPU time. One run.
+
+**Load, `b39d0c9`: 810 s,** or 1,080 core-µs per row, in 17,321 lists and 3,122 segments. The controller kept its lease.
+
+| Upload | Training, on 33 workers | Partitioning | Building | Calibration |
+|---|---|---|---|---|
+| 105 s; a typical machine needed 60 | 240 s | 90 s | 295 s, of which 130 for the last 3% | 75 s |
+
+**The first calibration chose 10,150 lists.** There were two causes, which no smaller collection had shown.
+
+1. The hit network put 15% of the hits beyond rank 200, while 50 lists held 96% of the hits of 3,000. It was not fitted on so many
+   large lists. Now a level also limits the estimated lists, from 4,096 lists of 4,096 rows on.
+2. With that limit, over 3% of the hits stayed lost up to level 22. The first guess, the row codes, was wrong. From 32M rows on, the margin of
+   lists is 2, which also turns off the cutoff; the two were not measured apart. Both size limits are guesses between 7.5M and 300M rows.
+
+| Miss at k = 50 | Level 5, about 60 lists | Level 10, about 140 | Level 16, about 400 | Calibrated lists |
+|---|---|---|---|---|
+| Limit of lists | 8.9% | 5.2% | 4.1% | 373 |
+| Also row and refinement margins of 2.2 and 1.5; removed | 8.5% | 4.6% | 3.6% | 277 |
+| Limit, and a list margin of 2 | 5.9% | 2.6% | 0.9% | 102 |
+
+A calibration with 4,096 queries took 12 minutes, so from 32M rows on it draws 512, and took 110 s.
+
+**Searches,** uniform mix, 15 s each, in this order. Coordinators and controller had the code of `3cd0633`, and the workers `b39d0c9`. `target_recall`
+was 0.9501, to force a calibration, and the audited levels of the earlier experiments were cleared. No answer was wrong.
+
+| Offered per second | Answered | p50, p99 in ms | Recall | Lists | Workers per query | Workers' cores |
+|---|---|---|---|---|---|---|
+| 3,000 | All | 67, 180 | 0.964 | 95 | 21 | 92 |
+| 8,000 | 6,360 | 158, refusals | 0.965 | 95 | 22 | 162 |
+| 15,000 | 3,440 | Mostly refused | 0.982 | 238 | 49 | 174 |
+| 1,000; one of the five load processes | All | 76, 197 | 0.986 | 256 | 49 | |
+
+No rate had p99 < 80 ms. Before the third trial, audits raised the level from 8 to 14, although the true recall was 0.964; the cause is unknown.
+At 3,000, the round took 56 ms, the batch wait 17 and the read index 8. Workers read 700 rows per query, and a tenth of the requests were
+hedged. On a sampled worker's machine, the tunnel used more CPU time than the scans.

@@ -31,7 +31,7 @@ At that rate the nodes used 13.5 to 14.4 of their 16 cores: 11.5 for query threa
 and 0.2 for HTTP. Query threads also waited 2.2 cores' worth in the kernel's run queues. In samples of half a second, background threads took at most 2 cores,
 and the mean scan round then rose from about 10 to 20 ms. At 2,500 queries/s, p99 was 32 to 47 ms in seven runs of 10 s, and a query cost 2,290 to 2,630 µs.
 
-So the limit is the CPU time per query, with a reserve of one or two cores for flushes.
+So the throughput is limited by the CPU time per query. The [sustained rate](main-job-rates.md) is lower, and still leaves a third of the cores idle.
 
 ## Wrong guesses
 

@@ -31,3 +31,11 @@ cache, one job of each kind took 75 s, and the limit is 120 s. We tried to repro
 
 Neither a shortage of CPU nor of disk bandwidth explained it, so **the cause is not established**. The 32 compilers were the only
 known difference from the passing run, and the stages now run one after another.
+
+## With the new index
+
+- The balancer of workers moved a segment while `test_compatibility.py` compared its holders. That move is intended, so the test now counts them.
+- `test_keeps_promises_in_searches_with_a_seed_round` once saw no seed round for 15 s under TSan, beside a paused node. Ten further runs of that fault had one. The cause is unknown;
+  the failure now prints the layout, since a seed round needs four holders.
+- An etcd member once exited during `test_rebuilds_segments_and_log_replica_of_lost_nodes`, on an overloaded machine. Its log was not kept, and two further runs passed. The cause is unknown;
+  such a failure now prints the end of the log.
