@@ -42,7 +42,8 @@ while a deposed leader has not voted for its successor.
 | The clone has run `sivf node recover --accept-data-loss`. The third replica moves its files to the quarantine. | The original ran it, and etcd was rolled back. |
 | The clone continued from memory images and held no election of all three, and the third replica stopped within 3 s of the original's only batch. | Seed 77. |
 
-The first case has the test `TwoClonedDisksWaitBesideAnEmptyOneAndAnEmptyStore`, which expects its failure.
+Each has a test that expects its failure: `TwoClonedDisksWaitBesideAnEmptyOneAndAnEmptyStore`, `TwoClonedDisksWaitAfterAForcedRecoveryOfTheClone` and
+`TwoClonedDisksOfMemoryImagesKeepAnEntryOfTheLastSeconds`. The last two obtain the original by replaying the simulation's seed.
 
 **Cost.** One sync per replica when a log becomes idle. If etcd is rolled back across an election and all replicas restart before a leader repairs it, the log waits for a
 replica that is down or empty, even an excluded one. `sivf node recover` ends that wait.

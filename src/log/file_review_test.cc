@@ -23,7 +23,12 @@ class FileReviewTest : public LogTestFixture {
     SimulatedStore::Image store;
   };
 
-  FileReviewTest() {
+  FileReviewTest() { StartIdleCluster(); }
+
+  // The simulation is deterministic, so each call yields the same state, as if
+  // all machines were resumed from memory images.
+  void StartIdleCluster() {
+    payload_count_ = 0;
     StartCluster(kNodeCount, kSmallLogOptions);
     SetMinimumSeverity(Severity::kFatal);
     cluster_->RunFor(1s);
@@ -75,6 +80,17 @@ class FileReviewTest : public LogTestFixture {
     return SaveImage(clone);
   }
 
+  // Runs a copy of the cluster whose processes do not restart, and in which two
+  // replicas elect a leader. Returns its image.
+  ClusterImage RunCloneFromMemoryImages() {
+    cluster_->CrashNode(leader_);
+    EXPECT_OK(cluster_->Append(follower_, "clone " + MakePayload()));
+    cluster_->RunFor(1s);
+    ClusterImage clone = SaveImage(*cluster_);
+    StartIdleCluster();
+    return clone;
+  }
+
   bool HasSetFilesAside(size_t node) {
     return std::ranges::any_of(
         cluster_->GetFileSystem(node).SaveImage(), [](const auto& file) {
@@ -107,6 +123,16 @@ class FileReviewTest : public LogTestFixture {
     EXPECT_FALSE(cluster_->Read(follower_).ok());
     EXPECT_THAT(GetWaitingReason(follower_), HasSubstr("have not confirmed"));
     ExpectNoEntryOfClone();
+  }
+
+  // The same for a known issue, in which those nodes serve a read.
+  void ExpectFailedRefusalOfTwoClonedDisks(const ClusterImage& clone) {
+    // The state machines would otherwise report each differing entry.
+    cluster_->GetHistory() = {};
+    RestartWithDisk(*cluster_, follower_, clone);
+    RestartWithDisk(*cluster_, other_follower_, clone);
+    const bool is_served = cluster_->Read(follower_).ok();
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
   }
 
   // Neither a disk nor the store then says that the entry is committed.
@@ -269,14 +295,44 @@ TEST_P(FileReviewTest, TwoClonedDisksDoNotOverwriteAnEntryBesideAnEmptyStore) {
 TEST_P(FileReviewTest, TwoClonedDisksWaitBesideAnEmptyOneAndAnEmptyStore) {
   const ClusterImage clone = RunClone(1, 3);
   CrashAllAfterOneEntry();
-  // The state machines would otherwise report each differing entry.
-  cluster_->GetHistory() = {};
   cluster_->GetStore().RestoreImage({});
   WipeNode(leader_);
-  RestartWithDisk(*cluster_, follower_, clone);
-  RestartWithDisk(*cluster_, other_follower_, clone);
-  const bool is_served = cluster_->Read(follower_).ok();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served), "is_served");
+  ExpectFailedRefusalOfTwoClonedDisks(clone);
+}
+
+// The same known issue.
+TEST_P(FileReviewTest, TwoClonedDisksWaitAfterAForcedRecoveryOfTheClone) {
+  WipeNode(leader_);
+  WipeNode(other_follower_);
+  ASSERT_OK(ForceRecovery(follower_, {}));
+  ASSERT_OK(cluster_->Append(follower_, "clone " + MakePayload()));
+  ASSERT_TRUE(cluster_->WaitUntilCaughtUp());
+  cluster_->RunFor(1s);
+  const ClusterImage clone = SaveImage(*cluster_);
+  StartIdleCluster();
+  AppendEntries(leader_, 3);
+  cluster_->RunFor(3500ms);
+  cluster_->RestartNode(leader_);
+  ExpectFailedRefusalOfTwoClonedDisks(clone);
+  cluster_->RunFor(5s);
+  EXPECT_TRUE(HasSetFilesAside(leader_));
+}
+
+// The same known issue.
+TEST_P(FileReviewTest,
+       TwoClonedDisksOfMemoryImagesKeepAnEntryOfTheLastSeconds) {
+  const ClusterImage clone = RunCloneFromMemoryImages();
+  CrashAllAfterOneEntry();
+  cluster_->StartNode(leader_);
+  ExpectFailedRefusalOfTwoClonedDisks(clone);
+}
+
+TEST_P(FileReviewTest, TwoClonedDisksOfMemoryImagesKeepAnOlderEntry) {
+  const ClusterImage clone = RunCloneFromMemoryImages();
+  AppendEntries(leader_, 1);
+  cluster_->RunFor(3500ms);
+  cluster_->RestartNode(leader_);
+  ExpectRefusalOfTwoClonedDisks(clone);
 }
 
 TEST_P(FileReviewTest, ClaimOfTheOriginalDoesNotConfirmTwoClonedDisks) {
