@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from support.client import Client, Collection, get_hits
-from support.cluster import BINARY, is_running, run_sivf
+from support.cluster import BINARY, run_sivf
 from support.http_proxy import HttpProxy
 from support.ports import reserve_ports
 from support.waiting import wait_until
@@ -29,10 +29,10 @@ def test_up_starts_only_exited_processes_and_down_keeps_the_data(start_cluster):
     cluster.start()
     assert [name for name in pids if cluster.get_pid(name) != pids[name]] == ["n1", "etcd1"]
 
-    pids = [cluster.get_pid(name) for name in pids]
+    processes = list(map(cluster.get_process, pids))
     cluster.pause("n2")
     cluster.stop()
-    assert not any(map(is_running, pids))
+    assert not any(process.is_running() for process in processes)
     cluster.start()
     assert_rows_equal(cluster.get_collection("items", "n2"), oracle)
 

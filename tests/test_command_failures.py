@@ -10,7 +10,8 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from support.cluster import BINARY, COMMAND_TIMEOUT_S, is_running, list_child_pids, run_sivf
+from support.cluster import BINARY, COMMAND_TIMEOUT_S, run_sivf
+from support.processes import find_process, list_child_pids, send_signal, wait_for_exit
 from support.waiting import wait_until
 
 LATIN1_TEXT = os.fsdecode(b"z\xfcrich")
@@ -82,7 +83,8 @@ def test_down_leaves_no_process_of_a_killed_up(start_cluster):
     os.mkfifo(log_path)
     with subprocess.Popen([BINARY, "up", "--data-dir", cluster.directory]) as launcher:
         try:
-            child_pid = wait_until(lambda: list_child_pids(launcher.pid), "n1 is forked")[0]
+            child_pids = wait_until(lambda: list_child_pids(launcher.pid), "n1 is forked")
+            children = list(map(find_process, child_pids))
         finally:
             launcher.kill()
             launcher.wait()
@@ -92,15 +94,14 @@ def test_down_leaves_no_process_of_a_killed_up(start_cluster):
     cluster.stop()
 
     try:
-        wait_until(lambda: not is_running(child_pid), f"process {child_pid} exits")
-    except AssertionError:
-        os.kill(child_pid, signal.SIGKILL)
-        raise
+        wait_for_exit(children, f"the processes {child_pids}")
+    finally:
+        send_signal(children, signal.SIGKILL)
 
 
 def test_down_stops_the_processes_of_a_renamed_directory(start_cluster):
     cluster = start_cluster()
-    pids = [entry["pid"] for entry in cluster.get_processes().values()]
+    processes = list(map(cluster.get_process, cluster.get_processes()))
     for name in cluster.get_processes():
         cluster.expect_exit(name)
     cluster.pause(*cluster.get_processes())
@@ -110,7 +111,7 @@ def test_down_stops_the_processes_of_a_renamed_directory(start_cluster):
         result = run_sivf("up", "--data-dir", renamed_directory, check=False)
         run_sivf("down", "--data-dir", renamed_directory)
 
-        assert not any(map(is_running, pids))
+        assert not any(process.is_running() for process in processes)
         assert "run `sivf down` first" in result.stderr
     finally:
         renamed_directory.rename(cluster.directory)

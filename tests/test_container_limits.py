@@ -13,8 +13,9 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from support.cluster import BINARY, is_running, list_child_pids
+from support.cluster import BINARY
 from support.ports import reserve_ports
+from support.processes import find_process, list_child_pids
 from support.waiting import wait_until
 from support.workload import assert_rows_equal, populate_collection
 
@@ -60,10 +61,11 @@ def test_pid_1_reaps_children_and_ends_on_a_signal(tmp_path, subcommand, signal_
         os.kill(sleep_pid, signal.SIGKILL)
         wait_until(lambda: list_child_pids(init_pid) == other_pids, "PID 1 reaps the child")
 
+        children = list(map(find_process, other_pids))
         os.kill(init_pid, signal_number)
         wait_until(lambda: process.poll() is not None, "PID 1 exits")
         assert process.returncode == 128 + signal_number
-        assert not any(map(is_running, other_pids))
+        assert not any(child.is_running() for child in children)
 
 
 def test_defaults_follow_the_limits_of_the_cgroup(tmp_path):

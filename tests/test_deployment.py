@@ -14,7 +14,7 @@ from pathlib import Path
 import pytest
 
 from support.client import CONNECTION_ERRORS, Collection, create_secure_client
-from support.cluster import list_child_pids, run_sivf
+from support.cluster import run_sivf
 from support.deployment import (
     DEPLOY,
     HOST_INDEXES,
@@ -22,6 +22,7 @@ from support.deployment import (
     create_deployment,
 )
 from support.disks import fill_disk, mount_tmpfs
+from support.processes import list_child_pids
 from support.waiting import wait_until
 
 # Covers several attempts to start a member.

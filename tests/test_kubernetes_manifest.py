@@ -15,8 +15,9 @@ import numpy as np
 import pytest
 import yaml
 
-from support.cluster import BINARY, FATAL_MESSAGE, list_child_pids, run_sivf
+from support.cluster import BINARY, FATAL_MESSAGE, run_sivf
 from support.oracle import generate_vectors
+from support.processes import list_child_pids
 from support.releases import PREVIOUS_BINARY, needs_previous_binary
 from support.waiting import wait_until
 

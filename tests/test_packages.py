@@ -16,9 +16,10 @@ import numpy as np
 import pytest
 
 from support.client import create_secure_client
-from support.cluster import BINARY, is_running
+from support.cluster import BINARY
 from support.oracle import Oracle, generate_vectors
 from support.ports import reserve_ports
+from support.processes import find_process, list_child_pids, wait_for_exit
 from support.waiting import wait_until
 
 PACKAGE_SCRIPT = Path(__file__).parents[1] / "scripts/package"
@@ -105,10 +106,10 @@ def start_unit(prefix: Path, unit_path: Path, configuration_path: Path) -> subpr
 
 
 def stop_unit(process: subprocess.Popen[bytes]) -> None:
-    children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+    children = list(map(find_process, list_child_pids(process.pid)))
     os.killpg(process.pid, signal.SIGKILL)
     process.wait()
-    wait_until(lambda: not any(is_running(int(pid)) for pid in children), "the children exit")
+    wait_for_exit(children, "the children")
 
 
 def test_units_form_a_cluster_from_the_sample_configuration(prefix, tmp_path):

@@ -7,7 +7,8 @@ import signal
 import numpy as np
 
 from support.client import CONNECTION_ERRORS, Collection, encode_vector, get_hit_ids
-from support.cluster import is_running, run_sivf
+from support.cluster import run_sivf
+from support.processes import wait_for_exit
 from support.second_process import start_second_process
 from support.waiting import wait_until
 from support.workload import DIMENSION, assert_rows_equal, populate_collection
@@ -86,7 +87,7 @@ def test_replaced_process_forms_no_quorum_and_exits(start_cluster, tmp_path):
                         "search", vector=encode_vector(QUERY), timeout_ms=1000
                     )
                     assert response.status != 200, f"{node_id} answered {response.content}"
-            wait_until(lambda: not is_running(cluster.get_pid(replaced_id)), "the process exits")
+            wait_for_exit([cluster.get_process(replaced_id)], replaced_id)
 
         assert "has replaced this one" in cluster.read_log(replaced_id)
         hit_ids = get_hit_ids(Collection(second.client, "items").search(QUERY, k=10))
@@ -129,4 +130,4 @@ def test_running_node_claims_its_replaced_directory(start_cluster, tmp_path):
     with start_second_process(cluster.read_command("n1"), directory) as second:
         wait_until(lambda: second.process.poll() is not None, "the second process exits")
         assert "another node is using it" in second.log_path.read_text()
-    assert is_running(cluster.get_pid("n1"))
+    assert cluster.get_process("n1").is_running()

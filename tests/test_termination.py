@@ -1,11 +1,10 @@
 """A node hands over before SIGTERM ends it."""
 
-import os
 import signal
 
 import pytest
 
-from support.cluster import is_running
+from support.processes import send_signal, wait_for_exit
 from support.waiting import wait_until
 from support.workload import assert_rows_equal, populate_collection
 
@@ -18,11 +17,11 @@ def test_second_node_may_crash_right_after_a_terminated_one(start_cluster, node_
     wait_until(
         lambda: all(cluster.get_client(name).is_ready() for name in cluster.node_ids), "readiness"
     )
-    pid = cluster.get_pid(node_id)
+    processes = [cluster.get_process(node_id)]
 
     cluster.expect_exit(node_id)
-    os.kill(pid, signal.SIGTERM)
-    wait_until(lambda: not is_running(pid), f"{node_id} exits")
+    send_signal(processes, signal.SIGTERM)
+    wait_for_exit(processes, node_id)
     cluster.kill(crashed_id)
     cluster.start("--only", crashed_id)
 

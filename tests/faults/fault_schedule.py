@@ -14,7 +14,6 @@ from pathlib import Path
 from loaded_cluster import LoadedCluster
 from partition_proxy import PartitionProxy
 
-from support.cluster import is_running
 from support.second_process import SecondProcess, start_second_process
 from support.waiting import wait_until
 
@@ -223,8 +222,7 @@ class FaultSchedule:
                 yield
                 self._cluster.resume(*ETCD_MEMBERS)
         # The node returns to its former address and directory.
-        if is_running(self._cluster.get_pid(name)):
-            self._cluster.kill(name)
+        self._cluster.kill(name)
         self._restarts.append(self._restart_pool.submit(self._cluster.start))
 
     def _list_outgoing_links(self, name: str) -> list[tuple[str, str]]:

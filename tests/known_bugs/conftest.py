@@ -6,7 +6,6 @@ from pathlib import Path
 
 import pytest
 
-from support.cluster import is_running
 from support.deployment import HOST_INDEXES, Deployment, create_deployment
 
 
@@ -24,7 +23,7 @@ def deployment(tmp_path: Path, serve_arguments: list[str]) -> Iterator[Deploymen
         assert deployment.start_hosts(*HOST_INDEXES) == [0, 0, 0]
         yield deployment
         for path in tmp_path.glob("*.pid"):
-            assert is_running(int(path.read_text())), path.with_suffix(".log").read_text()
+            assert deployment.find_host_process(path), path.with_suffix(".log").read_text()
 
 
 @pytest.fixture

@@ -5,7 +5,6 @@ import glob
 import json
 import os
 import re
-import select
 import shutil
 import signal
 import subprocess
@@ -14,6 +13,7 @@ from pathlib import Path
 
 from support.client import Client, Collection, Json, create_secure_client
 from support.ports import reserve_ports
+from support.processes import Process, get_thread_states, send_signal, wait_for_exit
 from support.waiting import wait_until
 
 DEFAULT_BINARY = Path(__file__).parents[2] / "build/release/sivf"
@@ -35,29 +35,9 @@ def run_sivf(*arguments: object, check: bool = True) -> subprocess.CompletedProc
     return result
 
 
-def get_thread_states(pid: int) -> set[str]:
-    """Returns the state letters of proc(5) of the threads of `pid` that have not exited."""
-    states = set()
-    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-        for thread_id in os.listdir(f"/proc/{pid}/task"):
-            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                status = Path(f"/proc/{pid}/task/{thread_id}/stat").read_text()
-                states.add(status.rpartition(")")[2].split()[0])
-    return states - {"Z", "X"}
-
-
-def list_child_pids(pid: int) -> list[int]:
-    return [int(text) for text in Path(f"/proc/{pid}/task/{pid}/children").read_text().split()]
-
-
-def is_running(pid: int) -> bool:
-    """Uses a pidfd, because a listing of threads may skip live ones while others exit."""
-    try:
-        descriptor = os.pidfd_open(pid)
-    except OSError:
-        return False
-    with open(descriptor) as pidfd:
-        return not select.select([pidfd], [], [], 0)[0]
+def parse_process(entry: Json) -> Process:
+    """Takes an entry of cluster.json, whose start time follows the ID of the boot."""
+    return Process(entry["pid"], entry["start_time"].rpartition("/")[2])
 
 
 class Cluster:
@@ -108,6 +88,9 @@ class Cluster:
         table = json.loads(path.read_text()) if path.exists() else {"nodes": [], "etcd": []}
         return {Path(entry["data_dir"]).name: entry for entry in table["nodes"] + table["etcd"]}
 
+    def get_process(self, name: str) -> Process:
+        return parse_process(self.get_processes()[name])
+
     def get_pid(self, name: str) -> int:
         return self.get_processes()[name]["pid"]
 
@@ -146,16 +129,16 @@ class Cluster:
     def kill(self, *names: str) -> None:
         """Sends SIGKILL to all of `names`, then waits until they have exited."""
         self._record_crashes()
-        pids = self._send_signal(names, signal.SIGKILL)
-        self._stopped_pids.update(pids)
-        wait_until(lambda: not any(map(is_running, pids)), f"{names} exit")
+        processes = self._send_signal(names, signal.SIGKILL)
+        self._stopped_pids.update(process.pid for process in processes)
+        wait_for_exit(processes, str(names))
 
     def expect_exit(self, name: str) -> None:
         """Permits the present process of `name` to exit by itself."""
         self._stopped_pids.add(self.get_pid(name))
 
     def pause(self, *names: str) -> None:
-        pids = self._send_signal(names, signal.SIGSTOP)
+        pids = [process.pid for process in self._send_signal(names, signal.SIGSTOP)]
         wait_until(lambda: all(get_thread_states(pid) == {"T"} for pid in pids), f"{names} stop")
 
     def resume(self, *names: str) -> None:
@@ -175,7 +158,7 @@ class Cluster:
 
     def wipe(self, name: str) -> None:
         """Removes the data directory of a killed process."""
-        assert not is_running(self.get_pid(name)), f"{name} is running, expected it to be killed"
+        assert not self.get_process(name).is_running(), f"{name} runs, expected it to be killed"
         shutil.rmtree(self.get_data_directory(name))
 
     def read_log(self, name: str) -> str:
@@ -199,15 +182,14 @@ class Cluster:
                 failures += [f"{name} logged:", *lines[:REPORTED_LOG_LINE_COUNT]]
         assert not failures, "\n".join([*failures, self.format_logs()])
 
-    def _send_signal(self, names: Sequence[str], signal_number: int) -> list[int]:
-        pids = [self.get_pid(name) for name in names]
-        for pid in pids:
-            os.kill(pid, signal_number)
-        return pids
+    def _send_signal(self, names: Sequence[str], signal_number: int) -> list[Process]:
+        processes = [self.get_process(name) for name in names]
+        send_signal(processes, signal_number)
+        return processes
 
     def _record_crashes(self) -> None:
         for name, entry in self.get_processes().items():
-            if entry["pid"] not in self._stopped_pids and not is_running(entry["pid"]):
+            if entry["pid"] not in self._stopped_pids and not parse_process(entry).is_running():
                 last_lines = self.read_log(name).splitlines()[-REPORTED_LOG_LINE_COUNT:]
                 title = f"{name} (pid {entry['pid']}) exited unexpectedly"
                 self._crashes.add("\n".join([title, *last_lines]))

@@ -12,8 +12,9 @@ from contextlib import AbstractContextManager
 from pathlib import Path
 
 from support.client import CONNECTION_ERRORS, Client, Collection
-from support.cluster import BINARY, is_running, list_child_pids
+from support.cluster import BINARY
 from support.ports import reserve_ports
+from support.processes import Process, find_process, list_child_pids, send_signal, wait_for_exit
 from support.waiting import wait_until
 
 DEPLOY = Path(__file__).parents[2] / "scripts/deploy"
@@ -26,14 +27,12 @@ def get_host_index(node_id: str) -> int:
     return int(node_id.removeprefix("n"))
 
 
-def pause_supervisor(pid: int) -> list[int]:
-    """Also pauses its member, and returns the IDs of its children."""
+def pause_supervisor(pid: int) -> list[Process]:
+    """Also pauses its member, and returns its children."""
     os.kill(pid, signal.SIGSTOP)
-    child_pids = list_child_pids(pid)
-    for child_pid in child_pids:
-        with contextlib.suppress(ProcessLookupError):
-            os.kill(child_pid, signal.SIGSTOP)
-    return child_pids
+    children = list(map(find_process, list_child_pids(pid)))
+    send_signal(children, signal.SIGSTOP)
+    return children
 
 
 class Deployment:
@@ -82,15 +81,23 @@ class Deployment:
         ]
         return [run.wait() for run in runs]
 
+    def find_host_process(self, pid_path: Path) -> Process | None:
+        """Returns None if the process has exited, even if another one has its ID."""
+        process = find_process(int(pid_path.read_text()))
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            if bytes(self.directory) in Path(f"/proc/{process.pid}/cmdline").read_bytes():
+                return process
+        return None
+
     def kill_hosts(self, *indexes: int, prefix: str = "*") -> None:
         """Kills the processes whose names start with `prefix`."""
         paths = self._list_pid_paths(indexes, prefix)
-        pids = [int(path.read_text()) for path in paths]
-        for pid in filter(is_running, pids):
+        processes = [process for path in paths if (process := self.find_host_process(path))]
+        for process in processes:
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                pids += list_child_pids(pid)
-                os.kill(pid, signal.SIGKILL)
-        wait_until(lambda: not any(map(is_running, pids)), f"hosts {indexes} exit")
+                processes += map(find_process, list_child_pids(process.pid))
+        send_signal(processes, signal.SIGKILL)
+        wait_for_exit(processes, f"hosts {indexes}")
         for path in paths:
             path.unlink()
 
@@ -144,9 +151,9 @@ class Deployment:
             try:
                 yield process
             finally:
-                child_pids = pause_supervisor(process.pid)
+                children = pause_supervisor(process.pid)
                 process.kill()
-                wait_until(lambda: not any(map(is_running, child_pids)), f"{name} exits")
+                wait_for_exit(children, name)
 
     def run_member(
         self, index: int, *options: str
