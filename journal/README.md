@@ -404,6 +404,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [returning-node-keeps-dropped-files](bug-returning-node-keeps-dropped-files.md),
 [rollback-revives-creation-session](bug-rollback-revives-creation-session.md),
 [rolled-back-etcd-starts-empty-log](bug-rolled-back-etcd-starts-empty-log.md),
+[rolling-update-stops-second-pod](bug-rolling-update-stops-second-pod.md),
 [silent-etcd-member-excluded-late](bug-silent-etcd-member-excluded-late.md),
 [slow-etcd-blocks-elections](bug-slow-etcd-blocks-elections.md),
 [stale-consent-forks-etcd](bug-stale-consent-forks-etcd.md),

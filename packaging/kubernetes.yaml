@@ -32,6 +32,9 @@ spec:
   serviceName: peers
   # The first pod cannot become ready alone.
   podManagementPolicy: Parallel
+  # With that policy, RollingUpdate stops a pod although one with a lower ordinal is down, and it
+  # ignores the disruption budget.
+  updateStrategy: {type: OnDelete}
   selector:
     matchLabels: {app.kubernetes.io/name: sivf}
   template:
@@ -83,7 +86,7 @@ spec:
                 fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}
           ports:
             - {name: api, containerPort: 7400}
-          # This fails until the next pod may be taken down, so it paces updates and evictions.
+          # The disruption budget permits no eviction while this fails on another pod.
           readinessProbe:
             httpGet: {path: /readyz, port: api, scheme: HTTPS}
             periodSeconds: 2
