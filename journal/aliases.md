@@ -30,7 +30,9 @@ The first design gave each command the log index at which its alias was read, an
 the current index. It took two log entries, and had a gap: an attempt that was delayed until the alias had been
 switched back read a later index, and was applied although its retry had got 409.
 
-`DELETE /v1/collections/{alias}` is refused. It would be ambiguous, and one of its meanings loses data.
+`DELETE /v1/collections/{alias}` was refused at first, as ambiguous. But the API promises that an alias works wherever a name
+does, so it now drops the collection and keeps the alias, and `sivf status` marks aliases. With the session of a former collection
+that still exists it gets 409, because a client takes a 404 for a retry as the acknowledgment of its drop.
 
 ## Keys
 

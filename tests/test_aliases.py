@@ -58,8 +58,9 @@ def test_alias_replaces_the_name_in_other_calls(collections):
     alias.delete([1])
     client.call("PATCH", alias.path, {"attributes": {"tags": "keyword[]"}})
     alias.post("compact")
-    described = alias.describe()
+    described = alias.create(2)  # Repeats the creation, whose settings have changed since.
     assert (described["name"], described["tail_row_count"]) == (old.name, 0)
+    assert alias.describe()["name"] == old.name
     assert old.describe()["attributes"] == {"tags": "keyword[]"}
     assert [row["id"] for row in old.post("scan")["rows"]] == ["2", "5"]
     jobs = client.call("GET", f"/v1/jobs?collection={alias.name}")["jobs"]
@@ -80,7 +81,6 @@ def test_aliases_and_collections_share_their_names(collections):
     assert_error(client.send("DELETE", taken_path), 404, "NOT_FOUND")
     assert_error(client.send("PUT", path, {"collection": alias.name}), 400, "INVALID_ARGUMENT")
     assert_error(client.send("PUT", alias.path, {"dimension": 1}), 409, "ALREADY_EXISTS")
-    assert_error(client.send("DELETE", alias.path), 400, "INVALID_ARGUMENT")
     assert old.describe()["row_count"] == new.describe()["row_count"] == 2
 
     client.call("DELETE", old.path)
@@ -89,6 +89,30 @@ def test_aliases_and_collections_share_their_names(collections):
     client.call("DELETE", path)
     assert alias.create(7)["dimension"] == 7
     client.call("DELETE", alias.path)
+
+
+def test_drop_through_an_alias_drops_only_its_current_collection(collections):
+    old, new, alias = collections
+    client = alias.client
+    set_alias(alias, old)
+    old_session = alias.post("sessions")
+    set_alias(alias, new)
+    assert_error(client.send("DELETE", alias.path, old_session), 409, "ALREADY_EXISTS")
+    assert old.describe()["row_count"] == new.describe()["row_count"] == 2
+
+    new_session = alias.post("sessions")
+    client.call("DELETE", alias.path, new_session)
+    for path in (new.path, alias.path):
+        assert_error(client.send("GET", path), 404, "NOT_FOUND")
+        assert_error(client.send("DELETE", path), 404, "NOT_FOUND")
+    assert client.call("GET", get_alias_path(alias))["collection"] == new.name
+
+    # A delayed copy of the drop arrives after the next switch.
+    set_alias(alias, old)
+    assert_error(client.send("DELETE", alias.path, new_session), 404, "NOT_FOUND")
+    assert old.describe()["row_count"] == 2
+    client.call("DELETE", alias.path)
+    assert_error(old.send("count"), 404, "NOT_FOUND")
 
 
 def test_session_stays_bound_to_its_collection(collections):
@@ -164,6 +188,7 @@ def test_grpc_and_commands_change_aliases(collections):
         assert stub.GetAlias(request).collection == new.name
         lines = run_sivf("alias", "list", *target).stdout.splitlines()
         assert [alias.name, new.name] in map(str.split, lines)
+        assert f"{alias.name} -> {new.name}" in run_sivf("status", *target).stdout
         run_sivf("alias", "delete", alias.name, *target)
         with expect_error("NOT_FOUND"):
             stub.DeleteAlias(request)

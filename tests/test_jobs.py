@@ -6,6 +6,7 @@ import subprocess
 
 from support.client import Collection
 from support.cluster import BINARY, run_sivf
+from support.metrics import scrape_metrics
 from support.workload import run_client_command
 
 ROW_PART = struct.pack("<II2fQ", 1, 2, 1, 2, 7)
@@ -22,6 +23,11 @@ def test_jobs_lists_open_and_finished_jobs_and_cancels_only_open_ones(start_clus
     upload = client.call("GET", f"/v1/jobs/{import_id}")
 
     assert client.call("GET", "/v1/jobs") == {"jobs": [upload, compaction]}
+    metrics = scrape_metrics(client)
+    for job in (upload, compaction):
+        labels = {name: job[name] for name in ("collection", "kind", "state")}
+        assert metrics.get_sum("sivf_collection_jobs", **labels) == 1
+    assert metrics.get_sum("sivf_collection_jobs") == 2
     assert json.loads(run_client_command("jobs", items, "--json").stdout) == {"jobs": [upload]}
     assert run_client_command("jobs", Collection(client, "absent"), check=False).returncode != 0
     assert client.send("GET", "/v1/jobs?collection=").status == 400

@@ -189,7 +189,8 @@ void AddCollectionCommand(CLI::App& app) {
   add_command("open-import", "Print a new job's ID for sivf-import --job",
               OpenImport, AddNameOption);
   add_command("list", "Print the names of the collections", ListCollections);
-  add_command("delete", "Delete a collection and all its rows",
+  add_command("delete",
+              "Delete a collection and all its rows, also if NAME is its alias",
               DeleteCollection, AddNameOption);
 }
 

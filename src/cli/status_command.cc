@@ -157,13 +157,23 @@ std::string FormatModels(const json::value& cluster) {
   return table.size() == 1 ? "" : "\n" + FormatTable(table);
 }
 
+// The description of an alias is that of its collection.
+std::string FormatName(const json::value& collection) {
+  const std::string name = GetStringField(collection, "name");
+  const std::string target =
+      GetStringField(GetField(collection, "description"), "name");
+  return target.empty() || target == name
+             ? name
+             : absl::StrFormat("%s -> %s", name, target);
+}
+
 std::string FormatCollections(const json::value& cluster) {
   Table table = {{"COLLECTION", "DIMENSION", "METRIC", "ROWS", "TAIL ROWS",
                   "SEGMENTS", "LOG NODES", "STATE"}};
   for (const json::value& collection : GetArrayField(cluster, "collections")) {
     const json::value& description = GetField(collection, "description");
     const bool is_available = description.is_object();
-    table.push_back({GetStringField(collection, "name"),
+    table.push_back({FormatName(collection),
                      FormatCount(description, "dimension"),
                      is_available ? GetStringField(description, "metric") : "-",
                      FormatCount(description, "row_count"),

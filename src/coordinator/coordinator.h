@@ -211,6 +211,11 @@ class Coordinator final : public Service {
   // Yields a fresh snapshot of the alias's log, or NotFound if `alias` is none.
   Result<Snapshot> ReadAlias(const std::string& alias, MonotonicTime deadline);
 
+  // Drops the collection that has `name`, or that the alias `name` names,
+  // unless its ID differs from `expected_id`. An alias itself stays.
+  Task<absl::Status> DropNamedCollection(
+      std::string name, std::optional<CollectionId> expected_id);
+
   // Returns the collection of a write's session, if the write has reached
   // another `collection` through an alias.
   static std::optional<CollectionId> FindFormerCollectionId(

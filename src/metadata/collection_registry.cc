@@ -181,14 +181,8 @@ Task<absl::Status> CollectionRegistry::DropByName(
   }
   auto collection = co_await ResolveName(name, deadline);
   if (collection.ok() && (*collection)->IsAlias() != is_alias) {
-    if (!is_alias) {
-      co_return absl::InvalidArgumentError(absl::StrFormat(
-          "'%s' is an alias; drop a collection by its own name, or delete the "
-          "alias with DELETE /v1/aliases/%s",
-          name, name));
-    }
-    collection = absl::NotFoundError(
-        absl::StrFormat("'%s' is a collection, not an alias", name));
+    collection = absl::NotFoundError(absl::StrFormat(
+        "'%s' is no %s", name, is_alias ? "alias" : "collection"));
   }
   if (collection.ok() && expected_id.has_value() &&
       *expected_id != (*collection)->GetId()) {

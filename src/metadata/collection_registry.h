@@ -68,8 +68,7 @@ class CollectionRegistry {
 
   // Drops the collection called `name`. Yields NotFound if there is none, or if
   // its ID differs from `expected_id`, once the earlier drops are durable.
-  // Likewise if `is_alias` is set and `name` is no alias, and yields
-  // InvalidArgument in the opposite case.
+  // Likewise unless `is_alias` tells whether `name` is an alias.
   Task<absl::Status> DropByName(std::string name,
                                 std::optional<CollectionId> expected_id,
                                 MonotonicTime deadline, bool is_alias = false);

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "attributes/filter.h"
@@ -318,6 +319,8 @@ struct CollectionHealth {
   std::string waiting_reason;  // Empty if the node is ready for it.
   MeasuredRecall recall;
   uint64_t segment_row_count = 0;  // Without those in delete bitmaps.
+  // Of the open and the recently finished jobs.
+  std::map<std::pair<proto::Job::Kind, proto::Job::State>, uint64_t> job_counts;
 };
 
 // An entry of a node's quarantine; see quarantine/quarantine.h.
@@ -417,9 +420,8 @@ class Service {
                                                    std::string session_id) = 0;
   virtual Result<std::vector<std::string>> ListCollections() = 0;
 
-  // An alias replaces `name` in every method but the two drops. Of all calls of
-  // SetAlias and DeleteAlias with one result of OpenAliasSession, at most one
-  // takes effect.
+  // An alias replaces `name` in every method. Of all calls of SetAlias and
+  // DeleteAlias with one result of OpenAliasSession, at most one takes effect.
   virtual Result<std::string> OpenAliasSession(std::string alias) = 0;
   virtual Result<AliasDescription> SetAlias(
       AliasDescription alias, std::optional<std::string> session_id) = 0;

@@ -194,6 +194,15 @@ def test_clients_count_scan_and_page_through_groups(shared_cluster, connect, nam
     client.delete_alias(f"{name}_alias")
 
 
+def test_jobs_are_listed_by_collection(client, name, other_name):
+    job_ids = {key: client.create_collection(key, 2).open_import() for key in (name, other_name)}
+    (job,) = client.list_jobs(name)
+    assert (job["job_id"], job["kind"], job["state"]) == (job_ids[name], "import", "uploading")
+    assert set(job_ids.values()) <= {job["job_id"] for job in client.list_jobs()}
+    with pytest.raises(sivf.InvalidArgumentError, match="does not match"):
+        client.list_jobs("a&b")
+
+
 def test_switches_under_load_lose_no_write_and_fail_no_query(client, name, other_name):
     collections = [client.create_collection(target, 1) for target in (name, other_name)]
     for collection in collections:

@@ -6,6 +6,7 @@
 #include <initializer_list>
 #include <utility>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/str_replace.h"
 
 namespace sivf {
@@ -239,6 +240,22 @@ void WriteRecallMetrics(const std::vector<CollectionHealth>& collections,
   }
 }
 
+void WriteJobMetrics(const std::vector<CollectionHealth>& collections,
+                     MetricsWriter& writer) {
+  writer.StartFamily("collection_jobs", "gauge",
+                     "Open and recently finished jobs.");
+  for (const CollectionHealth& health : collections) {
+    for (const auto& [key, count] : health.job_counts) {
+      writer.AddSample(
+          {{"collection", health.name},
+           {"kind", absl::AsciiStrToLower(proto::Job::Kind_Name(key.first))},
+           {"state",
+            absl::AsciiStrToLower(proto::Job::State_Name(key.second))}},
+          count);
+    }
+  }
+}
+
 void WriteClusterMetrics(const ClusterDescription& cluster,
                          MetricsWriter& writer) {
   const auto live_count = static_cast<size_t>(
@@ -260,6 +277,7 @@ void WriteClusterMetrics(const ClusterDescription& cluster,
   writer.AddSample({}, cluster.quarantine.size());
   WriteCollectionMetrics(cluster.collections, writer);
   WriteRecallMetrics(cluster.collections, writer);
+  WriteJobMetrics(cluster.collections, writer);
 }
 
 }  // namespace

@@ -93,6 +93,31 @@ Service::Result<Coordinator::CollectionPointer> Coordinator::FollowAlias(
   }
 }
 
+Task<absl::Status> Coordinator::DropNamedCollection(
+    std::string name, std::optional<CollectionId> expected_id) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  const auto& collections = registry_.GetCollections();
+  absl::Status status =
+      co_await registry_.DropByName(name, expected_id, deadline);
+  // DropByName has refreshed the catalog.
+  if (!absl::IsNotFound(status) ||
+      std::ranges::none_of(collections, [&](const auto& entry) {
+        return entry.second->IsAlias() && entry.second->GetName() == name;
+      })) {
+    co_return status;
+  }
+  SIVF_CO_ASSIGN_OR_RETURN(const Snapshot alias,
+                           co_await ReadAlias(name, deadline));
+  status =
+      co_await registry_.DropByName(GetTarget(alias), expected_id, deadline);
+  // To a client that repeats a drop, NotFound would acknowledge it.
+  if (absl::IsNotFound(status) && expected_id.has_value() &&
+      collections.contains(*expected_id)) {
+    co_return MakeOutdatedSessionError(name);
+  }
+  co_return status;
+}
+
 std::optional<CollectionId> Coordinator::FindFormerCollectionId(
     const Collection& collection, proto::AliasUse alias_use,
     const std::optional<WriteIdentity>& identity) {

@@ -256,11 +256,20 @@ Service::Result<CollectionDescription> Coordinator::AddCollection(
       const proto::CatalogEntry entry,
       co_await AddCatalogEntry(name, settings, creation_id, restore_token,
                                deadline, is_new));
-  // An alias whose collection was dropped still occupies its name.
-  if (!entry.initial_settings().alias_target().empty() &&
-      absl::IsNotFound((co_await FollowAlias(name, deadline)).status())) {
-    co_return absl::AlreadyExistsError(
-        absl::StrFormat("'%s' exists as an alias", name));
+  proto::CollectionSettings initial_settings = entry.initial_settings();
+  if (!initial_settings.alias_target().empty()) {
+    const auto target = co_await FollowAlias(name, deadline);
+    // An alias whose collection was dropped still occupies its name.
+    if (absl::IsNotFound(target.status())) {
+      co_return absl::AlreadyExistsError(
+          absl::StrFormat("'%s' exists as an alias", name));
+    }
+    SIVF_CO_RETURN_IF_ERROR(target.status());
+    const std::shared_ptr<const ClusterView> view = directory_.GetView();
+    const auto found = view->collections.find((*target)->GetId());
+    if (found != view->collections.end()) {
+      initial_settings = found->second.initial_settings();
+    }
   }
   SIVF_CO_ASSIGN_OR_RETURN(CollectionDescription description,
                            co_await DescribeChangedCollection(name));
@@ -269,7 +278,7 @@ Service::Result<CollectionDescription> Coordinator::AddCollection(
   using google::protobuf::util::MessageDifferencer;
   proto::CollectionSettings expected = settings;
   FillDefaultSettings(expected);
-  if (!MessageDifferencer::Equals(expected, entry.initial_settings()) &&
+  if (!MessageDifferencer::Equals(expected, initial_settings) &&
       !MessageDifferencer::Equals(expected, description.settings)) {
     co_return absl::AlreadyExistsError(absl::StrFormat(
         "collection '%s' exists with other settings: %s; GET shows their "
@@ -348,8 +357,7 @@ Service::Result<CollectionDescription> Coordinator::UpdateCollection(
 }
 
 Task<absl::Status> Coordinator::DropCollection(std::string name) {
-  return registry_.DropByName(std::move(name), std::nullopt,
-                              GetRequestDeadline());
+  return DropNamedCollection(std::move(name), std::nullopt);
 }
 
 Service::Result<std::vector<std::string>> Coordinator::ListCollections() {
@@ -393,6 +401,9 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
                                           : std::string(readiness.message())});
     cluster.collections.back().recall =
         recall_sampler_.GetMeasuredRecall(snapshot);
+    for (const proto::Job& job : snapshot.manifest->jobs()) {
+      ++cluster.collections.back().job_counts[{job.kind(), job.state()}];
+    }
     AddSegmentHealth(*snapshot.manifest, *view, cluster.collections.back());
     AddZoneWarning(*snapshot.manifest, cluster.collections.back(), worker_zones,
                    log_zones, cluster.zone_warnings);

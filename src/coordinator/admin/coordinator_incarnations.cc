@@ -156,8 +156,8 @@ Task<absl::Status> Coordinator::DropSessionCollection(std::string name,
     co_return absl::InvalidArgumentError(
         "session_id is malformed, expected a result of POST /sessions");
   }
-  co_return co_await registry_.DropByName(
-      std::move(name), session->collection_id, GetRequestDeadline());
+  co_return co_await DropNamedCollection(std::move(name),
+                                         session->collection_id);
 }
 
 }  // namespace sivf

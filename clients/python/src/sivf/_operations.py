@@ -66,7 +66,7 @@ class ClusterOperations:
                 return
 
     def drop_collection(self, name: str) -> Operation[None]:
-        """Deletes a collection and its rows. Raises NotFoundError if it does not exist."""
+        """Deletes a collection and its rows, also through an alias, or raises NotFoundError."""
         yield from self._delete_in_session(validation.make_collection_path(name))
 
     def list_collections(self) -> Operation[list[str]]:
@@ -97,6 +97,14 @@ class ClusterOperations:
         """Returns the collection of each alias."""
         response = yield from self.dispatcher.call("GET", ALIASES_PATH)
         return {entry["alias"]: entry["collection"] for entry in response["aliases"]}
+
+    def list_jobs(self, collection: str | None = None) -> Operation[list[dict[str, Any]]]:
+        """Returns the open and the recently finished jobs of one collection, or of all."""
+        path = "/v1/jobs"
+        if collection is not None:
+            validation.make_collection_path(collection)  # A valid name needs no escaping.
+            path += f"?collection={collection}"
+        return list((yield from self.dispatcher.call("GET", path))["jobs"])
 
     def describe_cluster(self) -> Operation[dict[str, Any]]:
         """Returns one node's view of the nodes and collections."""

@@ -257,6 +257,7 @@ class AsyncClient(_Facade[ClusterOperations]):
     get_alias = _make_method(ClusterOperations.get_alias)
     delete_alias = _make_method(ClusterOperations.delete_alias)
     list_aliases = _make_method(ClusterOperations.list_aliases)
+    list_jobs = _make_method(ClusterOperations.list_jobs)
     describe_cluster = _make_method(ClusterOperations.describe_cluster)
 
     async def close(self) -> None:
