@@ -77,9 +77,12 @@ constexpr double kNearCopyKeyShare = 0.25;
 // lists that the estimate may demand: this many at level 0 for a top-50 search.
 // Late hits still widen a search. See journal/400-workers.md.
 constexpr size_t kMinLimitedListCount = 4096;
-constexpr double kMinLimitedRowsPerList = 4096;
+constexpr uint64_t kMinLimitedRowsPerList = 4096;
 constexpr float kListLimitOfLevel0 = 24;
 constexpr double kDepthPerLimitedList = 1.5;
+// Unlike the accepted estimate, the limit does not follow a raised target by
+// itself. It gets these further levels until the next calibration.
+constexpr float kLimitLevelsPerTargetHalving = 2;
 
 // Returns the typical lists of `goal` relative to those of a top-50 search.
 // They grow with about the fourth root of k.
@@ -224,16 +227,20 @@ class ProbeRule {
         goal_.may_lack_rows && row_count_ < kMaxHeadroomRowCount);
   }
 
-  // Returns the scanned lists at which the estimate counts as satisfied.
+  // Returns the scanned lists at which the estimate counts as satisfied. A
+  // level that was calibrated without a limit keeps none as the lists grow.
   size_t GetListLimit(EffortLevel level) const {
     if (goal_.has_filter || IsCentral() || models_.size() > 1 ||
         list_count_ < kMinLimitedListCount ||
-        models_.front().GetMeanRowCount() < kMinLimitedRowsPerList) {
+        goal_.calibrated_row_count < kMinLimitedRowsPerList * list_count_) {
       return SIZE_MAX;
     }
+    const float limit_level =
+        static_cast<float>(level) +
+        (kLimitLevelsPerTargetHalving * goal_.levels.target_halving_count);
     return static_cast<size_t>(
         kListLimitOfLevel0 * GetProbeFactor(goal_) *
-        ComputePowerOfTwo(static_cast<float>(level) / kLevelsPerHalving));
+        ComputePowerOfTwo(limit_level / kLevelsPerHalving));
   }
 
   ProbeDecision DecideAtLevel(EffortLevel level, QueryType type) {

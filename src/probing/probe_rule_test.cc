@@ -120,18 +120,23 @@ TEST(ProbeRuleTest, LevelLimitsTheEstimatedListsOnlyOfVeryLargeCollections) {
       RoutingModel::Create(Metric::kL2,
                            {GenerateVectors(kManyListCount, 1, 1), kDimension})
           .value();
-  const auto count_lists = [&](uint32_t rows_per_list, EffortLevel level) {
-    // Lists that overlap this much spread the estimate widely.
-    lists.summaries = EncodeListSummaries(std::vector<ListSummary>(
-        kManyListCount, {static_cast<float>(rows_per_list), 4}));
-    lists.statistics = {Metric::kL2, kManyListCount,
-                        rows_per_list * kManyListCount, lists.summaries};
-    return lists.Decide(MakeGoal(50, level, 0.001), {}, kManyListCount)
-        .ranks.size();
+  constexpr uint32_t kRowsPerList = 5000;
+  // Lists that overlap this much spread the estimate widely.
+  lists.summaries = EncodeListSummaries(
+      std::vector<ListSummary>(kManyListCount, {kRowsPerList, 4}));
+  lists.statistics = {Metric::kL2, kManyListCount,
+                      kRowsPerList * kManyListCount, lists.summaries};
+  const auto count_lists = [&](uint32_t calibrated_rows_per_list,
+                               EffortLevel level, float target_halving_count) {
+    ProbeGoal goal = MakeGoal(50, level, 0.001);
+    goal.calibrated_row_count = calibrated_rows_per_list * kManyListCount;
+    goal.levels.target_halving_count = target_halving_count;
+    return lists.Decide(goal, {}, kManyListCount).ranks.size();
   };
-  EXPECT_GT(count_lists(4000, 0), 48);
-  EXPECT_EQ(count_lists(5000, 0), 24);
-  EXPECT_EQ(count_lists(5000, 4), 48);
+  EXPECT_GT(count_lists(4000, 0, 0), 48);
+  EXPECT_EQ(count_lists(5000, 0, 0), 24);
+  EXPECT_EQ(count_lists(5000, 4, 0), 48);
+  EXPECT_EQ(count_lists(5000, 0, 2), 48);
 }
 
 TEST(ProbeRuleTest, VeryLargeCollectionsHaveWiderListMargins) {

@@ -167,8 +167,9 @@ uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
   if (CountUnmarkedRows(manifest) <= kMaxCoarseCalibrationRowCount) {
     return kCoarseQueryCount;
   }
-  if (CountUnmarkedRows(manifest) >= kMinHugeRowCount)
+  if (CountUnmarkedRows(manifest) >= kMinHugeRowCount) {
     return kMinCalibrationQueryCount;
+  }
   // The first shuffle is about to make this calibration obsolete.
   if (manifest.settings().auto_compaction() &&
       ShardLayout(manifest).GetShards().empty() &&
