@@ -29,6 +29,34 @@ constexpr size_t kMinDecreaseCount = 2 * ClassAudits::kMinAuditCount;
 
 bool IsShare(double value) { return value >= 0 && value <= 1; }
 
+// Returns `trials` with their greatest weights lowered, until none has over one
+// part in `min_count` of the total. They are then as precise as `min_count`
+// equal ones, of which it requires at least that many. On an overloaded node,
+// one audit stands for thousands of searches, and would decide alone. See
+// journal/bug-overload-raises-effort-level.md.
+std::vector<LevelTrial> LimitWeights(std::span<const LevelTrial> trials,
+                                     size_t min_count) {
+  std::vector<double> weights(trials.size());
+  std::ranges::transform(trials, weights.begin(), &LevelTrial::weight);
+  std::ranges::sort(weights);
+  // The limit is the least quotient of the sum of all but the greatest n
+  // weights by `min_count` - n.
+  double limit = weights.back();
+  double sum = 0;
+  for (size_t i = 0; i < weights.size(); ++i) {
+    sum += weights[i];
+    const size_t greater_count = weights.size() - 1 - i;
+    if (greater_count >= min_count) continue;
+    limit =
+        std::min(limit, sum / static_cast<double>(min_count - greater_count));
+  }
+  std::vector<LevelTrial> limited(trials.begin(), trials.end());
+  for (LevelTrial& trial : limited) {
+    trial.weight = std::min(trial.weight, limit);
+  }
+  return limited;
+}
+
 }  // namespace
 
 void ClassAudits::RecordTrial(const LevelTrial& trial) {
@@ -40,9 +68,13 @@ std::optional<size_t> ClassAudits::FindViolation(EffortLevel level,
                                                  double error_count,
                                                  size_t certain_count) const {
   for (size_t count = kMinViolationCount; count <= trials_.size(); count *= 2) {
-    const MissBound bound(std::span(trials_).last(count),
-                          count < certain_count ? -error_count : 0);
-    if (bound.GetMiss(level) > permitted_miss_) return count;
+    const std::span latest = std::span(trials_).last(count);
+    if (MissBound(latest, -error_count).GetMiss(level) > permitted_miss_ ||
+        (count >= certain_count &&
+         MissBound(LimitWeights(latest, certain_count), 0).GetMiss(level) >
+             permitted_miss_)) {
+      return count;
+    }
   }
   return std::nullopt;
 }
@@ -55,20 +87,23 @@ std::optional<ClassAudits::Verdict> ClassAudits::JudgeLevel(EffortLevel level) {
     has_proven_violation_ = true;
   }
   const bool is_audited = trials_.size() >= kMinAuditCount;
+  const auto fit_level = [&](std::span<const LevelTrial> trials) {
+    return FitLevel(trials, kNewErrorCount, kNewMissShare * permitted_miss_,
+                    permitted_miss_);
+  };
   // The few audits of a proof often understate the needed level, and a second
   // proof of the smaller deficit would take far more of them.
-  const bool is_too_low =
-      violation_count.has_value() ||
-      (has_proven_violation_ &&
-       MissBound(trials_, 0).GetMiss(level) > permitted_miss_);
-  if (!is_too_low && !is_audited) return std::nullopt;
-  const EffortLevel fitted =
-      FitLevel(trials_, kNewErrorCount, kNewMissShare * permitted_miss_,
-               permitted_miss_);
-  if (is_too_low ||
-      MissBound(trials_, kKeptErrorCount).GetMiss(level) > permitted_miss_) {
-    return Verdict{std::max(level, fitted), is_audited};
+  if (violation_count.has_value() ||
+      (has_proven_violation_ && !is_audited &&
+       MissBound(trials_, 0).GetMiss(level) > permitted_miss_)) {
+    return Verdict{std::max(level, fit_level(trials_)), is_audited};
   }
+  if (!is_audited) return std::nullopt;
+  const std::vector<LevelTrial> limited = LimitWeights(trials_, kMinAuditCount);
+  if (MissBound(limited, kKeptErrorCount).GetMiss(level) > permitted_miss_) {
+    return Verdict{std::max(level, fit_level(limited)), true};
+  }
+  const EffortLevel fitted = fit_level(trials_);
   return Verdict{fitted < level && IsStable(fitted) ? fitted : level, true};
 }
 

@@ -133,6 +133,58 @@ TEST(RecallPolicyTest, CorrectsATooSmallIncreaseWithoutASecondProof) {
   EXPECT_EQ(other_audits.JudgeLevel(level), std::nullopt);
 }
 
+// Audits of searches with k = 50, whose misses vary widely.
+class WeightedAudits {
+ public:
+  explicit WeightedAudits(uint64_t seed) : random_(seed) {}
+
+  // Each audit stands for `weight` searches. Evaluates after every fourth.
+  void RunAudits(size_t count, double weight, Traffic traffic) {
+    for (size_t i = 1; i <= count; ++i) {
+      const double factor = std::gamma_distribution<>(0.4, 2.5)(random_);
+      LevelTrial trial{.weight = weight};
+      std::ranges::transform(
+          kTrialLevels, trial.misses.begin(), [&](EffortLevel trial_level) {
+            return std::min(1.0, factor * traffic.GetMiss(trial_level));
+          });
+      audits_.RecordTrial(trial);
+      if (i % 4 != 0) continue;
+      if (const auto verdict = audits_.JudgeLevel(level)) {
+        level = std::max(kCalibratedLevel, verdict->level);
+      }
+      max_level = std::max(max_level, level);
+    }
+  }
+
+  EffortLevel level = kCalibratedLevel;
+  EffortLevel max_level = kCalibratedLevel;
+
+ private:
+  ClassAudits audits_{kPermittedMiss};
+  std::mt19937_64 random_;
+};
+
+TEST(RecallPolicyTest, FewAuditsOfAnOverloadedNodeDoNotRaiseASufficientLevel) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    WeightedAudits audits(seed);
+    audits.RunAudits(352, 8, {0.03});
+    audits.RunAudits(64, 3000, {0.03});
+    EXPECT_LE(audits.max_level, kCalibratedLevel + 2) << "seed=" << seed;
+  }
+}
+
+TEST(RecallPolicyTest, AuditsOfAnOverloadedNodeRestoreALowRecall) {
+  for (const double list_miss : {0.08, 0.15, 0.4}) {
+    for (uint64_t seed = 0; seed < 20; ++seed) {
+      WeightedAudits audits(seed);
+      audits.RunAudits(1000, 8, {0.01});
+      audits.RunAudits(2 * ClassAudits::kMinAuditCount, 3000, {list_miss});
+      EXPECT_LE(Traffic{list_miss}.GetMiss(audits.level), kPermittedMiss)
+          << "list_miss=" << list_miss << ", seed=" << seed;
+    }
+  }
+}
+
 TEST(RecallPolicyTest, KeepsTheMeanMissBelowButNearThePermittedOne) {
   constexpr size_t kPollCount = 1000;
   for (const Traffic traffic : {Traffic{0.045}, {0.2}, {0.7}}) {
