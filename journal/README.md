@@ -39,6 +39,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Deciding per query which lists to scan](probe-rule.md): a network estimates each list's hits.
 - [The cost of audits and calibrations](audit-cost.md): references, budgets and small collections.
 - [One effort level per class of search](effort-levels.md): what calibration and audits adjust.
+- [Reproducible training and calibration](reproducible-training.md): seeds from the manifest, and the tests that remain random.
 - [Measuring the recall of real searches](measured-recall.md): sampling real queries.
 - [The recall suite](recall-suite.md): the cases that default searches must pass.
 - [Recall on held-out datasets](recall-held-out.md): a blind run on further data.
@@ -335,6 +336,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [mass-delete-misses-recall](bug-mass-delete-misses-recall.md),
 [measured-recall-shares-quantization-loss](bug-measured-recall-shares-quantization-loss.md),
 [miss-factor-outlasts-cause](bug-miss-factor-outlasts-cause.md),
+[overload-raises-effort-level](bug-overload-raises-effort-level.md),
 [partial-result-omits-unnamed-segments](bug-partial-result-omits-unnamed-segments.md),
 [raised-level-changes-query-class](bug-raised-level-changes-query-class.md),
 [recall-fails-across-cut-link](bug-recall-fails-across-cut-link.md),

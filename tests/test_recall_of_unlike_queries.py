@@ -57,12 +57,13 @@ def test_means_of_gaussian_rows_reach_target_recall_from_the_first_query(
 ) -> None:
     random = np.random.default_rng(1)
     rows = random.standard_normal((row_count, 10)).astype(np.float32)
-    meter = RecallMeter(collection, BruteForce("l2", rows), draw_means(random, rows, (500, 9)), 100)
+    queries = draw_means(random, rows, (500, 9))
     for _ in range(training_count):
         collection.client.send("DELETE", collection.path)
+        rows = random.permutation(rows)  # Another order yields another model.
         import_vectors(collection, rows)
 
-        measurement = meter.measure_recall()
+        measurement = measure_recall(collection, "l2", rows, queries, 100)
         assert measurement.recall >= TARGET_RECALL, measurement
     for k in (1000, 10_000):
         means = draw_means(random, rows, (20, 9))

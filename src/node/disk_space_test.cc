@@ -250,6 +250,9 @@ TEST_F(DiskSpaceTest, RepeatedImportRemovesTheFilesOfEarlierAttempts) {
   SetUsedPercentages(10);
   ASSERT_OK(collection_.WaitForJob(job_id));
   collection_.ExpectRows(rows);
+  // A rebalancing may follow the job, and its source copies outlast it by the
+  // retention of snapshots.
+  nodes_.RunFor(5s);
   ExpectNoGarbage();
   collection_.VerifyRows();
 }

@@ -330,6 +330,23 @@ TEST(CalibrationTest, UnseenQueriesReachTheTargetWithoutExcessLists) {
   }
 }
 
+TEST(CalibrationTest, EqualImportsYieldEqualModelsAndLevelsOnAnyCluster) {
+  MaintainedCollection first({.seed = 1, .node_count = 3});
+  MaintainedCollection second({.seed = 2, .node_count = 5});
+  const RowBatch rows = first.GenerateRows(0, 6000);
+  ASSERT_OK(first.WaitForJob(first.StartImport({rows})));
+  ASSERT_OK(second.WaitForJob(second.StartImport({rows})));
+
+  const proto::Manifest expected = first.GetManifest();
+  const proto::Manifest actual = second.GetManifest();
+  EXPECT_EQ(actual.current_fingerprint(), expected.current_fingerprint());
+  EXPECT_THAT(actual.calibration().center(),
+              testing::ElementsAreArray(expected.calibration().center()));
+  EXPECT_THAT(
+      actual.calibration().stored_row_levels(),
+      testing::ElementsAreArray(expected.calibration().stored_row_levels()));
+}
+
 TEST(CalibrationTest, JobDoesNotWaitForABackgroundCalibration) {
   MaintainedCollection collection({.segment_rows = 8000});
   collection.UpsertRows(0, 8000);
@@ -356,6 +373,7 @@ TEST(CalibrationTest, JobDoesNotWaitForABackgroundCalibration) {
 }
 
 TEST(CalibrationTest, NewModelHasRaisedLevelsUntilItIsCalibrated) {
+  constexpr EffortLevel kMinRaisedLevel = 24;
   MaintainedCollection collection({.segment_rows = 8000});
   collection.UpsertRows(0, 8000);
   for (const uint32_t list_count : {8, 128}) {
@@ -370,12 +388,13 @@ TEST(CalibrationTest, NewModelHasRaisedLevelsUntilItIsCalibrated) {
     const proto::Manifest provisional = collection.GetManifest();
     ASSERT_OK(collection.WaitForJob(job_id));
     for (size_t bucket = 0; bucket < kBucketKs.size(); ++bucket) {
-      EXPECT_GE(GetEffortLevels(provisional).GetLevel({bucket}), 24)
+      EXPECT_GE(GetEffortLevels(provisional).GetLevel({bucket}),
+                kMinRaisedLevel)
           << "list_count=" << list_count;
     }
     EXPECT_THAT(collection.GetManifest().calibration().stored_row_levels(),
                 testing::AllOf(SizeIs(kBucketKs.size()),
-                               testing::Each(testing::Le(kMaxEstimatedLevel))))
+                               testing::Each(testing::Lt(kMinRaisedLevel))))
         << "list_count=" << list_count;
   }
 }

@@ -2,21 +2,25 @@
 
 #include <algorithm>
 #include <array>
+#include <random>
 #include <span>
 #include <string_view>
 #include <tuple>
 #include <utility>
 
+#include "base/async.h"
 #include "base/bytes.h"
 #include "controller/policy/calibration_policy.h"
 #include "controller/policy/compaction_policy.h"
-#include "controller/steps/task_input.h"
+#include "controller/policy/sample_seed.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
 namespace {
+
+constexpr size_t kMaxConcurrentSampleCount = 64;
 
 // Small batches keep the delay that other queries see short.
 constexpr size_t kQueryBatchSize = 16;
@@ -80,38 +84,71 @@ uint32_t ChooseMaxK(const proto::Manifest& manifest, size_t batch_index) {
   return std::clamp<uint64_t>(max_useful_k, kTypicalK, depth.max_k);
 }
 
-// Yields about `row_count` live rows of `segments`, in random order. Each
-// holder samples its share from its own disk.
-Task<absl::StatusOr<RowBatch>> SampleSegmentRows(const Scope& scope,
-                                                 Segments segments,
-                                                 uint64_t row_count) {
-  SIVF_CO_ASSIGN_OR_RETURN(const auto assignments,
-                           AssignToHolders(scope.term, segments));
+struct SegmentSample {
+  NodeId holder_id;
+  proto::SampleRowsRequest request;
+  proto::SampleRowsResponse response;
+};
+
+// Divides `row_count` among `segments` in proportion to their rows. Each has
+// its own request, so the sample does not depend on the placement.
+absl::StatusOr<std::vector<SegmentSample>> PlanSegmentSamples(
+    const Term& term, const Segments& segments, uint64_t row_count,
+    std::mt19937_64& random) {
+  SIVF_ASSIGN_OR_RETURN(const auto assignments,
+                        AssignToHolders(term, segments));
+  std::vector<SegmentSample> samples(segments.size());
+  for (const auto& [node_id, indexes] : assignments) {
+    for (const size_t index : indexes) samples[index].holder_id = node_id;
+  }
   const uint64_t total_count =
       std::max<uint64_t>(CountUnmarkedRows(segments), 1);
-  std::vector<Task<absl::StatusOr<proto::SampleRowsResponse>>> tasks;
-  for (const auto& [node_id, indexes] : assignments) {
-    Segments assigned;
-    for (const size_t index : indexes) assigned.push_back(segments[index]);
-    const TaskInput input = MakeSegmentInput(assigned);
-    proto::SampleRowsRequest request;
-    request.mutable_sources()->Add(input.sources.begin(), input.sources.end());
-    request.set_row_count(1 + row_count * input.row_count / total_count);
-    request.set_seed(scope.term.GetLoop().GenerateRandomBits());
-    tasks.push_back(CallWorker(scope, node_id, kSampleRows, std::move(request),
-                               EstimateTaskTimeout(scope, row_count, 0)));
+  uint64_t remainder = random() % total_count;
+  for (size_t i = 0; i < segments.size(); ++i) {
+    const uint64_t share =
+        remainder + (row_count * CountUnmarkedRows(segments[i]));
+    remainder = share % total_count;
+    proto::SampleRowsRequest& request = samples[i].request;
+    request.add_sources()->set_segment_id(segments[i].segment_id());
+    request.set_row_count(share / total_count);
+    request.set_seed(random());
   }
+  std::erase_if(samples, [](const SegmentSample& sample) {
+    return sample.request.row_count() == 0;
+  });
+  return samples;
+}
+
+Task<absl::Status> ReadSegmentSample(const Scope& scope,
+                                     SegmentSample& sample) {
   SIVF_CO_ASSIGN_OR_RETURN(
-      const auto responses,
-      co_await CollectResults(scope.term.GetLoop(), std::move(tasks)));
-  RowBatch sample{scope.term.GetManifest()->settings().dimension()};
+      sample.response,
+      co_await CallWorker(
+          scope, sample.holder_id, kSampleRows, sample.request,
+          EstimateTaskTimeout(scope, sample.request.row_count(), 0)));
+  co_return absl::OkStatus();
+}
+
+// Yields about `row_count` live rows of the segments, in pseudorandom order.
+// The holders read them from their own disks.
+Task<absl::StatusOr<RowBatch>> SampleSegmentRows(const Scope& scope,
+                                                 uint64_t row_count) {
+  const auto manifest = scope.term.GetManifest();
+  std::mt19937_64 random(DeriveSampleSeed(*manifest));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::vector<SegmentSample> samples,
+      PlanSegmentSamples(scope.term, GetSegments(*manifest), row_count,
+                         random));
+  SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
+      scope.term.GetLoop(), samples.size(), kMaxConcurrentSampleCount,
+      [&](size_t i) { return ReadSegmentSample(scope, samples[i]); }));
+  RowBatch sample{manifest->settings().dimension()};
   const size_t vector_bytes = sample.dimension * sizeof(float);
   std::vector<std::tuple<uint64_t, RowId, std::string_view>> shuffled_rows;
-  for (const proto::SampleRowsResponse& response : responses) {
+  for (const auto& [holder_id, request, response] : samples) {
     std::string_view vectors = response.rows().vectors();
     for (const RowId id : response.rows().ids()) {
-      shuffled_rows.emplace_back(scope.term.GetLoop().GenerateRandomBits(), id,
-                                 vectors.substr(0, vector_bytes));
+      shuffled_rows.emplace_back(random(), id, vectors.substr(0, vector_bytes));
       vectors.remove_prefix(vector_bytes);
     }
   }
@@ -174,10 +211,8 @@ Task<absl::StatusOr<std::vector<CalibrationTrials>>> RunTurn(
 
 Task<absl::StatusOr<RowBatch>> SampleStoredRows(const Scope& scope,
                                                 uint64_t row_count) {
-  co_return co_await RetryStep(scope, [&] {
-    return SampleSegmentRows(scope, GetSegments(*scope.term.GetManifest()),
-                             row_count);
-  });
+  co_return co_await RetryStep(
+      scope, [&] { return SampleSegmentRows(scope, row_count); });
 }
 
 Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,

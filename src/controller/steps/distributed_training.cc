@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <random>
 #include <utility>
 #include <vector>
 
@@ -33,7 +34,8 @@ class Training {
       : scope_(scope),
         input_(input),
         build_request_(request),
-        training_id_(scope.term.GetLoop().GenerateRandomBits()) {
+        training_id_(scope.term.GetLoop().GenerateRandomBits()),
+        random_(request.seed()) {
     const size_t count =
         std::min({worker_ids.size(), input.sources.size(),
                   std::clamp(request.list_count() / kListsPerWorker,
@@ -79,7 +81,7 @@ class Training {
     for (size_t i = 0; i < workers_.size(); ++i) {
       Request request;
       request.set_training_id(training_id_);
-      request.set_seed(loop.GenerateRandomBits());
+      request.set_seed(random_());
       set_stage(i, request);
       // The sources of all workers together would stall the event loop.
       if (request.has_set_sources()) co_await SleepFor(loop, 1ms);
@@ -234,6 +236,7 @@ class Training {
   const TaskInput& input_;
   const proto::BuildModelRequest& build_request_;
   const uint64_t training_id_;
+  std::mt19937_64 random_;
   std::vector<Participant> workers_;
   uint64_t live_row_count_ = 0;
   uint64_t list_count_ = 0;

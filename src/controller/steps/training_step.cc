@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/policy/sample_seed.h"
 #include "controller/policy/shard_policy.h"
 #include "controller/steps/distributed_training.h"
 #include "controller/steps/install_step.h"
@@ -76,7 +77,7 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
       request.add_replaced_fingerprints(model.fingerprint());
     }
   }
-  request.set_seed(scope.term.GetLoop().GenerateRandomBits());
+  request.set_seed(DeriveSampleSeed(*scope.term.GetManifest()));
   SIVF_CO_ASSIGN_OR_RETURN(const proto::BuildModelResponse response,
                            co_await WriteModel(scope, input, request, workers));
   if (!response.has_model()) co_return std::nullopt;
