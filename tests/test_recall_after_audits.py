@@ -27,7 +27,7 @@ def test_audited_class_keeps_recall_of_near_duplicates_and_of_a_deleted_category
 ):
     random = np.random.default_rng(9)
     centers = random.standard_normal((CATEGORY_COUNT, DIMENSION), np.float32)
-    spreads = np.float32(0.95) ** np.arange(DIMENSION, dtype=np.float32)
+    spreads = (0.95 ** np.arange(DIMENSION)).astype(np.float32)
 
     def draw_items(categories: np.ndarray) -> np.ndarray:
         noise = random.standard_normal((len(categories), DIMENSION), np.float32)

@@ -22,7 +22,8 @@ def generate_clustered(row_count: int, dimension: int, seed: int) -> np.ndarray:
     latent = centers[random.integers(CLUSTER_COUNT, size=row_count)]
     latent += 0.7 * random.standard_normal(latent.shape, np.float32)
     rows: np.ndarray = random.random((row_count, dimension), np.float32)
-    rows += latent @ basis - 0.5
+    # The bits of a BLAS product, and so the trained model, would depend on the processor.
+    rows += np.einsum("ij,jk->ik", latent, basis) - 0.5
     return rows
 
 
