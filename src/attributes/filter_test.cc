@@ -4,6 +4,7 @@
 #include <limits>
 #include <random>
 
+#include "attributes/patch.h"
 #include "attributes/row_matcher.h"
 #include "attributes/test_support.h"
 #include "base/test_support.h"
@@ -119,6 +120,28 @@ class RandomFilterTest : public testing::TestWithParam<uint64_t> {
     return row;
   }
 
+  // Sets or removes `field` in some `rows`. Other rows get a version that
+  // follows the result's index.
+  UpdatedRecords UpdateRows(const proto::AttributeField& field,
+                            std::vector<AttributeMap>& rows) {
+    const auto table = std::make_shared<RecordVersionTable>(rows.size());
+    UpdatedRecords updates{.table = table, .index = 1};
+    for (size_t row = 0; row < rows.size(); ++row) {
+      if (GenerateIndex(3) == 0) {
+        rows[row][field.name()] = GenerateValue(field.type());
+        updates.name_mask |= ComputeNameMask(
+            MakeRecord({{field.name(), rows[row][field.name()]}}));
+        if (GenerateIndex(5) == 0) rows[row].erase(field.name());
+        table->AddVersion(row, 1, MakeRecord(rows[row]));
+        ++updates.row_count;
+      }
+      if (GenerateIndex(4) == 0) {
+        table->AddVersion(row, 2, MakeRecord(GenerateRow()));
+      }
+    }
+    return updates;
+  }
+
   FilterExpression GenerateFilter(size_t depth) {
     FilterExpression filter;
     if (depth > 0 && GenerateIndex(3) > 0) {
@@ -168,11 +191,17 @@ TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
   for (size_t row = 0; row < rows.size(); ++row) {
     ASSERT_EQ(columns.GetRecord(row), records[row]);
   }
-  for (int trial = 0; trial < 300; ++trial) {
+  UpdatedRecords updates;
+  for (int trial = 0; trial < 600; ++trial) {
+    if (trial == 300) {
+      updates = UpdateRows(
+          schema_[static_cast<int>(GetParam() % schema_.size())], rows);
+      std::ranges::transform(rows, records.begin(), MakeRecord);
+    }
     const FilterExpression expression = GenerateFilter(3);
     ASSERT_OK_AND_ASSIGN(const proto::Filter filter,
                          CompileFilter(schema_, expression));
-    const RowMatcher matcher(filter, columns, rows.size());
+    const RowMatcher matcher(filter, columns, rows.size(), updates);
     const size_t begin = trial % 2 == 0 ? 0 : GenerateIndex(rows.size());
     const size_t end = begin + 1 + GenerateIndex(rows.size() - begin);
     std::vector<uint64_t> mask(GetMaskWordCount(rows.size()), random_());

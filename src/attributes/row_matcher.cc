@@ -77,6 +77,7 @@ RowMatcher::RowMatcher(const proto::Filter& filter,
     filter_ = std::make_unique<const proto::Filter>(filter);
     root_.max_match_count =
         std::min(row_count, root_.max_match_count + updates.row_count);
+    BindUnaffectedClauses(filter, columns, row_count);
     do_candidates_match_ = false;
   }
   if (do_candidates_match_) return;
@@ -126,6 +127,19 @@ void RowMatcher::BindComparison(const proto::Filter& filter, Clause& clause) {
       clause.ranges.back().end = codes.end;
     } else {
       clause.ranges.push_back(codes);
+    }
+  }
+}
+
+void RowMatcher::BindUnaffectedClauses(const proto::Filter& filter,
+                                       const AttributeColumns& columns,
+                                       size_t row_count) {
+  if ((updates_.name_mask & ComputeNameMask(filter)) == 0) {
+    unaffected_root_.operand_clauses.push_back(
+        BindClause(filter, columns, row_count));
+  } else if (filter.kind() == proto::Filter::AND) {
+    for (const proto::Filter& operand : filter.operands()) {
+      BindUnaffectedClauses(operand, columns, row_count);
     }
   }
 }
@@ -242,31 +256,50 @@ void RowMatcher::EvaluateWords(size_t begin, size_t end) const {
   for (size_t i = begin; i < end; ++i) {
     rows.words[i - first] = candidates_.empty() ? ~uint64_t{0} : candidates_[i];
   }
-  const MaskBlock matches = EvaluateFilter(
-      root_, rows, [first](const Clause& clause, const MaskBlock& bits) {
-        return CompareCodes(clause, first, bits);
-      });
+  const auto compare = [first](const Clause& clause, const MaskBlock& bits) {
+    return CompareCodes(clause, first, bits);
+  };
+  MaskBlock matches = EvaluateFilter(root_, rows, compare);
+  if (filter_ != nullptr) {
+    for (size_t i = begin; i < end; ++i) {
+      rows.words[i - first] = updates_.table->GetMaskWord(i);
+    }
+    MatchUpdatedRows(first, EvaluateFilter(unaffected_root_, rows, compare),
+                     matches);
+  }
   for (size_t i = begin; i < end; ++i) {
     std::atomic_ref(matches_[i])
-        .store(MatchUpdatedRows(i, matches.words[i - first]),
-               std::memory_order_relaxed);
+        .store(matches.words[i - first], std::memory_order_relaxed);
   }
   evaluated |= required;
 }
 
-uint64_t RowMatcher::MatchUpdatedRows(size_t word_index,
-                                      uint64_t matches) const {
-  if (filter_ == nullptr) return matches;
-  for (uint64_t rows = updates_.table->GetMaskWord(word_index); rows != 0;
-       rows &= rows - 1) {
-    const int bit = std::countr_zero(rows);
-    const std::string* record =
-        updates_.FindRecord((word_index * kMaskWordRowCount) + bit);
-    if (record == nullptr) continue;
-    matches &= ~(uint64_t{1} << bit);
-    if (MatchesFilter(*filter_, *record)) matches |= uint64_t{1} << bit;
+void RowMatcher::MatchUpdatedRows(size_t first_word_index,
+                                  const MaskBlock& rows,
+                                  MaskBlock& matches) const {
+  // A record is behind three dependent cache misses. Finding all records before
+  // reading any lets the misses of different rows overlap.
+  constexpr size_t kRowCount = MaskBlock::kWordCount * kMaskWordRowCount;
+  std::array<uint16_t, kRowCount> offsets;
+  size_t count = 0;
+  for (size_t i = 0; i < MaskBlock::kWordCount; ++i) {
+    for (uint64_t bits = rows.words[i]; bits != 0; bits &= bits - 1) {
+      offsets[count++] = (i * kMaskWordRowCount) + std::countr_zero(bits);
+    }
   }
-  return matches;
+  std::array<const std::string*, kRowCount> records;
+  for (size_t i = 0; i < count; ++i) {
+    records[i] = updates_.FindRecord((first_word_index * kMaskWordRowCount) +
+                                     offsets[i]);
+    if (records[i] != nullptr) __builtin_prefetch(records[i]->data());
+  }
+  for (size_t i = 0; i < count; ++i) {
+    if (records[i] == nullptr) continue;
+    const size_t shift = offsets[i] % kMaskWordRowCount;
+    const uint64_t is_match = MatchesFilter(*filter_, *records[i]) ? 1 : 0;
+    uint64_t& word = matches.words[offsets[i] / kMaskWordRowCount];
+    word = (word & ~(uint64_t{1} << shift)) | (is_match << shift);
+  }
 }
 
 size_t RowMatcher::MarkRows(size_t begin, size_t end, uint64_t* mask) const {

@@ -56,6 +56,9 @@ class RowMatcher {
   static Clause BindClause(const proto::Filter& filter,
                            const AttributeColumns& columns, size_t row_count);
   static void BindComparison(const proto::Filter& filter, Clause& clause);
+  // Adds to `unaffected_root_` the conjuncts of `filter` that no update names.
+  void BindUnaffectedClauses(const proto::Filter& filter,
+                             const AttributeColumns& columns, size_t row_count);
   // Returns the bits of `rows` whose code satisfies `clause`.
   static MaskBlock CompareCodes(const Clause& clause, size_t first_word_index,
                                 const MaskBlock& rows);
@@ -68,13 +71,16 @@ class RowMatcher {
   bool MarkCandidates(const Clause& clause);
   // Fills the words [begin, end) of `matches_`, which are in one MaskBlock.
   void EvaluateWords(size_t begin, size_t end) const;
-  // Returns the mask word `matches` with the bits of `updates_` corrected.
-  uint64_t MatchUpdatedRows(size_t word_index, uint64_t matches) const;
+  // Corrects the bits in `matches` of those `rows` that have an updated record.
+  void MatchUpdatedRows(size_t first_word_index, const MaskBlock& rows,
+                        MaskBlock& matches) const;
 
   Clause root_;
-  // Both are set only if an update names a field of the filter.
+  // These three are set only if an update names a field of the filter.
   UpdatedRecords updates_;
   std::unique_ptr<const proto::Filter> filter_;
+  // Every match satisfies it, and the columns decide it for updated rows too.
+  Clause unaffected_root_ = {.clause_kind = proto::Filter::AND};
   std::vector<uint64_t> candidates_;  // Empty if every row is one.
   bool do_candidates_match_ = false;
   // Unless the candidates match: a row mask, and for each of its blocks a mask
