@@ -6,8 +6,9 @@
     scripts/scale_benchmark.py run --workers 50 --rows 500000 --rates 200,400
 
 On separate machines, write one line `HOST ROLE [COUNT]` per machine into a file. The roles are
-control (exactly three), coordinator, worker and load. Then run each step on every machine at
-once, with --hosts FILE --host HOST and otherwise equal options:
+control (exactly three), coordinator, worker, combined (the last two in one node), load, and
+operator (for --event). Then run each step on every machine at once, with --hosts FILE --host HOST
+and otherwise equal options:
 
     start    starts the machine's servers, and waits until they are ready
     create   on one machine only: creates the collection, and prints a job ID
@@ -15,14 +16,20 @@ once, with --hosts FILE --host HOST and otherwise equal options:
              Afterwards, copy the files of every --truth-directory to the load machines.
     search   with --start-time: runs one trial per rate
     report   on one machine only: merges the copies of the output directories, from anywhere
-             below its own
+             below its own. Shows each trial, and where the time of each phase of a job went.
     stop     ends the machine's servers
+
+Each --event SECONDS:ACTION:PROCESS acts during each trial of `search`, or in a last one of `run`.
+A process is named by its role and index. The actions pause and kill signal it, and the others run
+on its machine: import adds a tenth of the rows, retrain trains a new model, and backup streams
+into a checksum until the trial ends. For example, 20:pause:worker3 or 10:retrain:operator0.
 
 The servers have no credentials, so use an isolated network. A trial is sustained at p99 < 80 ms
 and recall@50 >= 0.95 without a wrong answer; `run` ends its trials at the first that is not.
 """
 
 import argparse
+import hashlib
 import json
 import shutil
 import signal
@@ -34,11 +41,35 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from scale_cluster import CONTROL_HOST_COUNT, NODE_ROLES, Cluster, Process, plan_processes
+from scale_cluster import (
+    CONTROL_HOST_COUNT,
+    COORDINATOR_ROLES,
+    NODE_ROLES,
+    WORKER_ROLES,
+    Cluster,
+    Process,
+    plan_processes,
+)
 from scale_report import format_summary, summarize_trial
+from scale_time_report import (
+    Machine,
+    describe_disks,
+    describe_roles,
+    find_phases,
+    read_machines,
+    summarize_phase,
+)
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 WARM_UP_S = 1  # That of `sivf bench`.
+ACTIONS = ["pause", "kill", "import", "retrain", "backup"]
+
+
+@dataclass(frozen=True)
+class Event:
+    offset_s: int  # From the end of the trial's warm-up.
+    action: str
+    process_name: str
 
 
 @dataclass(frozen=True)
@@ -46,15 +77,35 @@ class Trial:
     mix: str
     rate: int
     start_time: int  # Unix time.
-    pause_s: int  # Unless 0, one worker is paused this long in the middle of the trial.
+    duration_s: int
+    events: list[Event]
 
     @property
     def name(self) -> str:
-        return f"{self.start_time}-{self.mix}-{self.rate}" + ("-paused" if self.pause_s else "")
+        actions = "".join(f"-{event.action}" for event in self.events)
+        return f"{self.start_time}-{self.duration_s}s-{self.mix}-{self.rate}{actions}"
+
+    @property
+    def end_time(self) -> int:
+        return self.start_time + WARM_UP_S + self.duration_s
 
 
 def sleep_until(unix_time: float) -> None:
     time.sleep(max(0, unix_time - time.time()))
+
+
+def hash_backup(command: list[str], end_time: float) -> str:
+    """Ends the backup at `end_time` if it has not finished."""
+    checksum, byte_count = hashlib.sha256(), 0
+    with subprocess.Popen([*command, "-"], stdout=subprocess.PIPE) as child:
+        assert child.stdout is not None
+        while block := child.stdout.read(1 << 20):
+            checksum.update(block)
+            byte_count += len(block)
+            if time.time() > end_time:
+                child.terminate()
+                return f"unfinished with {byte_count} bytes"
+    return f"exit status {child.returncode}, {byte_count} bytes, SHA-256 {checksum.hexdigest()}"
 
 
 class Benchmark:
@@ -81,14 +132,14 @@ class Benchmark:
         self.cluster.start_servers(options.worker_memory_mib, options.start_interval_ms / 1000)
 
     def create_collection(self) -> str:
-        coordinators = self.cluster.select_processes("coordinator")
+        coordinators = self.cluster.select_processes(*COORDINATOR_ROLES)
         command = self.build_bench_command(coordinators, "--start-load")
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout.strip()
 
     def load_rows(self, job_id: str) -> None:
         """Runs one process per zone of workers, which uploads through that zone's workers."""
         zones: dict[str, list[Process]] = {}
-        for worker in self.cluster.select_processes("worker"):
+        for worker in self.cluster.select_processes(*WORKER_ROLES):
             zones.setdefault(worker.zone, []).append(worker)
         children = {}
         for index, workers in enumerate(zones.values()):
@@ -106,14 +157,14 @@ class Benchmark:
 
     def send_load(self, process: Process, trial: Trial) -> None:
         command = self.build_bench_command(
-            self.cluster.select_processes("coordinator"),
+            self.cluster.select_processes(*COORDINATOR_ROLES),
             "--json",
             "--skip-load",
             f"--mix={trial.mix}",
             f"--rate={trial.rate}",
             f"--start-time={trial.start_time}",
             f"--write-rate={self.options.write_rate}",
-            f"--duration={self.options.duration}",
+            f"--duration={trial.duration_s}",
             f"--exact-queries={self.options.exact_queries}",
             f"--process-index={process.index}",
             f"--process-count={len(self.cluster.select_processes('load'))}",
@@ -123,22 +174,47 @@ class Benchmark:
             # The report counts wrong answers and missing results.
             subprocess.run(command, check=False, stdout=result_file)
 
-    def observe_server(self, process: Process, trial: Trial) -> None:
-        duration_s = self.options.duration
-        start_time = trial.start_time + WARM_UP_S
-        sleep_until(trial.start_time - 1)
-        first_counters = self.cluster.measure_counters(process)
-        if trial.pause_s > 0 and process == self.cluster.select_processes("worker")[-1]:
-            sleep_until(start_time + (duration_s - trial.pause_s) / 2)
+    def run_action(self, action: str, process: Process, end_time: float) -> str:
+        """Returns the outcome."""
+        if action == "kill":
+            self.cluster.send_signal(process, signal.SIGKILL)
+            return "killed"
+        if action == "pause":
             self.cluster.send_signal(process, signal.SIGSTOP)
             try:
-                time.sleep(trial.pause_s)
+                time.sleep(self.options.pause)
             finally:
                 self.cluster.send_signal(process, signal.SIGCONT)
+            return "resumed"
+        nodes = self.cluster.select_processes(*WORKER_ROLES)
+        command = [str(self.cluster.binary), action, "--collection=embedding"]
+        command += [f"--endpoint={node.url}" for node in nodes]
+        if action == "backup":
+            return hash_backup(command, end_time)
+        if action == "import":
+            command = self.build_bench_command(nodes, f"--extra-rows={self.options.rows // 10}")
+        child = subprocess.run(command, check=False, stdout=sys.stderr)
+        return f"exit status {child.returncode}"
+
+    def run_event(self, event: Event, process: Process, trial: Trial) -> None:
+        sleep_until(trial.start_time + WARM_UP_S + event.offset_s)
+        start_time = time.monotonic()
+        outcome = self.run_action(event.action, process, trial.end_time)
+        record = {
+            f"{event.action} of {process.name} at {event.offset_s} s": (
+                f"{outcome} after {time.monotonic() - start_time:.0f} s"
+            )
+        }
+        file_name = f"{trial.name}.{process.name}-{event.action}-{event.offset_s}.event.json"
+        (self.cluster.output_directory / file_name).write_text(json.dumps(record))
+
+    def observe_server(self, process: Process, trial: Trial) -> None:
+        sleep_until(trial.start_time - 1)
+        first_counters = self.cluster.measure_counters(process)
         # The counters are read while no load is measured, so they include the warm-up.
-        sleep_until(start_time + duration_s)
+        sleep_until(trial.end_time)
         rates = {
-            name: (value - first_counters.get(name, 0)) / (WARM_UP_S + duration_s)
+            name: (value - first_counters.get(name, 0)) / (WARM_UP_S + trial.duration_s)
             for name, value in self.cluster.measure_counters(process).items()
             if value != first_counters.get(name, 0)
         }
@@ -148,37 +224,61 @@ class Benchmark:
     def run_trial(self, trial: Trial) -> None:
         senders = self.cluster.select_local_processes("load")
         servers = self.cluster.select_local_processes("etcd", *NODE_ROLES)
-        with ThreadPoolExecutor(len(senders) + len(servers)) as executor:
+        processes = {process.name: process for process in self.cluster.processes}
+        with ThreadPoolExecutor(len(senders) + len(servers) + len(trial.events) + 1) as executor:
             futures = [executor.submit(self.send_load, process, trial) for process in senders]
             futures += [executor.submit(self.observe_server, process, trial) for process in servers]
+            futures += [
+                executor.submit(self.run_event, event, processes[event.process_name], trial)
+                for event in trial.events
+                if processes[event.process_name].host == self.cluster.host
+            ]
         for future in futures:
             future.result()
 
     def run_scheduled_trials(self, start_time: int) -> None:
         for rate in self.options.rates:
             for mix in self.options.mixes:
-                self.run_trial(Trial(mix, rate, start_time, self.options.pause))
-                start_time += WARM_UP_S + self.options.duration + self.options.trial_gap
+                trial = Trial(mix, rate, start_time, self.options.duration, self.options.event)
+                self.run_trial(trial)
+                start_time = trial.end_time + self.options.trial_gap
 
-    def report_trial(self, trial_name: str) -> bool:
+    def read_machines(self) -> list[Machine]:
+        return read_machines(self.cluster.output_directory, self.cluster.processes)
+
+    def report_trial(self, trial_name: str, machines: list[Machine]) -> bool:
         """Returns whether the trial was sustained."""
         process_count = len(self.cluster.select_processes("load"))
         summary = summarize_trial(self.cluster.output_directory, trial_name, process_count)
+        start_text, duration_text, *_ = trial_name.split("-")
+        start = int(start_text) + WARM_UP_S
+        end = start + int(duration_text.removesuffix("s"))
+        summary |= describe_roles(machines, start, end, self.options.network_program)
+        summary["disk"] = describe_disks(machines, start, end)
         print(format_summary(trial_name, summary), flush=True)
         return bool(summary["sustained"])
 
-    def report_trials(self) -> None:
+    def report_phases(self, machines: list[Machine]) -> None:
+        for phase in find_phases(machines):
+            summary = summarize_phase(machines, phase, self.options.network_program)
+            summary["disk"] = describe_disks(machines, phase.start, phase.end)
+            print(format_summary(f"{phase.start:.0f} phase: {phase.name}", summary), flush=True)
+
+    def report_run(self) -> None:
+        machines = self.read_machines()
+        self.report_phases(machines)
         paths = self.cluster.output_directory.rglob("*.bench.json")
         for trial_name in sorted({path.name.partition(".")[0] for path in paths}):
-            self.report_trial(trial_name)
+            self.report_trial(trial_name, machines)
 
-    def measure_rate(self, rate: int, pause_s: int) -> bool:
+    def measure_rate(self, rate: int, events: list[Event]) -> bool:
         """Returns whether all mixes were sustained."""
         results = []
         for mix in self.options.mixes:
-            trial = Trial(mix, rate, int(time.time()) + self.options.trial_gap, pause_s)
+            start_time = int(time.time()) + self.options.trial_gap
+            trial = Trial(mix, rate, start_time, self.options.duration, events)
             self.run_trial(trial)
-            results.append(self.report_trial(trial.name))
+            results.append(self.report_trial(trial.name, self.read_machines()))
         return all(results)
 
     def run_all_steps(self) -> None:
@@ -189,12 +289,20 @@ class Benchmark:
         print(f"loaded after {time.monotonic() - start_time:.0f} s", flush=True)
         sustained_rate = 0
         for rate in self.options.rates:
-            if not self.measure_rate(rate, pause_s=0):
+            if not self.measure_rate(rate, events=[]):
                 break
             sustained_rate = rate
-        if self.options.pause > 0:
-            self.measure_rate(sustained_rate or self.options.rates[0], self.options.pause)
+        if self.options.event:
+            self.measure_rate(sustained_rate or self.options.rates[0], self.options.event)
+        self.report_phases(self.read_machines())
         print(f"sustained_qps={sustained_rate}")
+
+
+def parse_event(text: str) -> Event:
+    offset, action, process_name = text.split(":")
+    if action not in ACTIONS:
+        raise argparse.ArgumentTypeError(f"the action is {action!r}, expected one of {ACTIONS}")
+    return Event(int(offset), action, process_name)
 
 
 def parse_options() -> argparse.Namespace:
@@ -229,8 +337,10 @@ def parse_options() -> argparse.Namespace:
     add_option("--write-rate", 230, "writes per second")
     add_option("--duration", 180, "seconds of each trial")
     add_option("--trial-gap", 10, "seconds between trials, in which the load processes start")
-    add_option("--pause", 30, "seconds for which a worker is paused in `search`, or last in `run`")
+    add_option("--pause", 30, "seconds for which the action pause stops a process")
     add_option("--exact-queries", 0, "queries to compare with exact search after each trial")
+    parser.add_argument("--event", type=parse_event, action="append", default=[], help="repeatable")
+    parser.add_argument("--network-program", help="name of a process that tunnels the traffic")
     parser.add_argument("--job-id", help="the output of `create`")
     parser.add_argument("--start-time", type=int, help="Unix time of the first trial")
     parser.add_argument(
@@ -242,13 +352,11 @@ def parse_options() -> argparse.Namespace:
             parser.error(f"{step} requires --{name.replace('_', '-')}")
     if options.step == "run" and options.hosts is not None:
         parser.error("run excludes --hosts; run the other steps on each machine")
-    if options.step in ["run", "search"] and options.pause > options.duration:
-        parser.error(f"--pause is {options.pause}, expected at most --duration {options.duration}")
     return options
 
 
 def list_local_hosts(host: str, worker_count: int) -> list[str]:
-    roles = ["control"] * CONTROL_HOST_COUNT + ["coordinator", "load"] * 2
+    roles = ["control"] * CONTROL_HOST_COUNT + ["coordinator", "load"] * 2 + ["operator"]
     roles += [f"worker {min(2, worker_count - first)}" for first in range(0, worker_count, 2)]
     return [f"{host} {role}" for role in roles]
 
@@ -263,6 +371,9 @@ def main() -> None:
     is_global_step = options.step in ["create", "report"]
     if not is_global_step and all(process.host != options.host for process in processes):
         raise SystemExit(f"--host is {options.host}, expected a host of {options.hosts}")
+    for event in options.event:
+        if all(process.name != event.process_name for process in processes):
+            raise SystemExit(f"--event names {event.process_name}, expected a process of the hosts")
     data_directory = options.data_directory.resolve()
     options.output_directory.mkdir(parents=True, exist_ok=True)
     cluster = Cluster(
@@ -288,7 +399,7 @@ def main() -> None:
         case "search":
             benchmark.run_scheduled_trials(options.start_time)
         case "report":
-            benchmark.report_trials()
+            benchmark.report_run()
         case "stop":
             cluster.stop_servers()
 

@@ -3,16 +3,27 @@
 import os
 import signal
 import subprocess
+import sys
 import time
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
 
 # A control host runs an etcd member, and a node with the log and controller roles.
-NODE_ROLES = {"control": "log,controller", "coordinator": "coordinator", "worker": "worker"}
-PORT_COUNTS = {"etcd": 3, "control": 2, "coordinator": 2, "worker": 2, "load": 0}
+NODE_ROLES = {
+    "control": "log,controller",
+    "coordinator": "coordinator",
+    "worker": "worker",
+    "combined": "coordinator,worker",
+}
+COORDINATOR_ROLES = ("coordinator", "combined")
+WORKER_ROLES = ("worker", "combined")
+HOST_ROLES = [*NODE_ROLES, "load", "operator"]
+PORT_COUNTS = {"etcd": 3, "load": 0, "operator": 0} | dict.fromkeys(NODE_ROLES, 2)
 CONTROL_HOST_COUNT = 3
 READY_TIMEOUT_S = 120
+SAMPLE_INTERVAL_S = 2
+STAGE_BUCKET_METRIC = "sivf_search_stage_duration_seconds_bucket"
 
 
 @dataclass(frozen=True)
@@ -33,7 +44,7 @@ class Process:
 
 
 def plan_processes(host_lines: list[str], first_port: int) -> list[Process]:
-    """Each line is `HOST ROLE [COUNT]`, and is one zone."""
+    """Each line is `HOST ROLE [COUNT]`, and is one zone. Each host also gets a sampler."""
     processes: list[Process] = []
     next_ports: dict[str, int] = {}
     for line_number, line in enumerate(host_lines, 1):
@@ -41,24 +52,26 @@ def plan_processes(host_lines: list[str], first_port: int) -> list[Process]:
         if not fields:
             continue
         host, role, count, *surplus = [*fields, "1", "1"][: max(3, len(fields))]
-        if role not in [*NODE_ROLES, "load"] or not count.isdecimal() or surplus:
+        if role not in HOST_ROLES or not count.isdecimal() or surplus:
             raise SystemExit(
                 f"line {line_number} of the hosts is {line!r}, expected HOST ROLE [COUNT] with "
-                "the role control, coordinator, worker or load"
+                f"one of the roles {', '.join(HOST_ROLES)}"
             )
         for process_role in (["etcd", role] if role == "control" else [role]) * int(count):
             port = next_ports.get(host, first_port)
             next_ports[host] = port + PORT_COUNTS[process_role]
             index = sum(process.role == process_role for process in processes)
             processes.append(Process(process_role, index, host, port, f"zone{line_number}"))
-    roles = [process.role for process in processes]
-    if roles.count("control") != CONTROL_HOST_COUNT or not {"coordinator", "worker"} <= set(roles):
+    control_count, coordinator_count, worker_count = (
+        sum(process.role in roles for process in processes)
+        for roles in [["control"], COORDINATOR_ROLES, WORKER_ROLES]
+    )
+    if control_count != CONTROL_HOST_COUNT or coordinator_count == 0 or worker_count == 0:
         raise SystemExit(
-            f"the hosts have {roles.count('control')} control nodes, {roles.count('coordinator')} "
-            f"coordinators and {roles.count('worker')} workers, expected {CONTROL_HOST_COUNT}, "
-            "at least 1 and at least 1"
+            f"the hosts have {control_count} control nodes, {coordinator_count} coordinators and "
+            f"{worker_count} workers, expected {CONTROL_HOST_COUNT}, at least 1 and at least 1"
         )
-    return processes
+    return processes + [Process("sampler", i, host, 0, "") for i, host in enumerate(next_ports)]
 
 
 def fetch_text(url: str) -> str | None:
@@ -97,14 +110,20 @@ class Cluster:
     def select_local_processes(self, *roles: str) -> list[Process]:
         return [process for process in self.select_processes(*roles) if process.host == self.host]
 
-    def build_server_arguments(self, process: Process, worker_memory_mib: int) -> list[str]:
+    def build_server_command(self, process: Process, worker_memory_mib: int) -> list[str]:
         members = self.select_processes("etcd")
         listen_host = "127.0.0.1" if process.host == "127.0.0.1" else "0.0.0.0"
-        common = ["--insecure", f"--data-dir={self.data_directory / process.name}"]
+        directory_option = f"--data-dir={self.data_directory / process.name}"
+        if process.role == "sampler":
+            first_node = self.select_processes("control")[0]
+            options = [f"--jobs-url={first_node.url}"] if process.host == first_node.host else []
+            script = Path(__file__).with_name("scale_sampler.py")
+            return [sys.executable, str(script), directory_option, *options]
+        common = ["--insecure", directory_option]
         if process.role == "etcd":
             addresses = ",".join(f"{peer.name}={peer.host}:{peer.port}" for peer in members)
             options = [f"--name={process.name}", f"--members={addresses}"]
-            return ["etcd", *common, *options, f"--listen-host={listen_host}"]
+            return [str(self.binary), "etcd", *common, *options, f"--listen-host={listen_host}"]
         # Rotates the members, so that the nodes do not all prefer the first.
         shift = process.index % len(members)
         options = [
@@ -119,9 +138,9 @@ class Cluster:
         ]
         core_share = len(os.sched_getaffinity(0)) // len(self.select_local_processes(*NODE_ROLES))
         options.append(f"--threads={max(1, core_share)}")
-        if process.role == "worker":
+        if process.role in WORKER_ROLES:
             options.append(f"--memory-budget-mib={worker_memory_mib}")
-        return ["serve", *common, *options]
+        return [str(self.binary), "serve", *common, *options]
 
     def get_pid_path(self, process: Process) -> Path:
         return self.data_directory / f"{process.name}.pid"
@@ -141,10 +160,9 @@ class Cluster:
             return
         # Hundreds of workers on the host of etcd would otherwise leave it no CPU time.
         is_niced = process.role == "worker" and bool(self.select_local_processes("etcd"))
-        command = ["nice"] * is_niced + [str(self.binary)]
         with (self.output_directory / f"{process.name}.log").open("a") as log_file:
             child = subprocess.Popen(
-                command + self.build_server_arguments(process, worker_memory_mib),
+                ["nice"] * is_niced + self.build_server_command(process, worker_memory_mib),
                 stdin=subprocess.DEVNULL,
                 stdout=log_file,
                 stderr=log_file,
@@ -155,11 +173,11 @@ class Cluster:
     def start_servers(self, worker_memory_mib: int, worker_interval_s: float) -> None:
         """Returns once they are ready. The control nodes of all hosts are ready first."""
         self.data_directory.mkdir(parents=True, exist_ok=True)
-        for process in self.select_local_processes("etcd", "control"):
+        for process in self.select_local_processes("sampler", "etcd", "control"):
             self.start_server(process, worker_memory_mib)
         wait_until_ready(self.select_processes("control"))
         start_time = time.monotonic()
-        for process in self.select_local_processes("coordinator", "worker"):
+        for process in self.select_local_processes("coordinator", *WORKER_ROLES):
             time.sleep(max(0, start_time + process.index * worker_interval_s - time.monotonic()))
             self.start_server(process, worker_memory_mib)
         wait_until_ready(self.select_local_processes(*NODE_ROLES))
@@ -170,7 +188,7 @@ class Cluster:
             os.killpg(pid, signal_number)
 
     def stop_servers(self) -> None:
-        nodes = self.select_local_processes(*NODE_ROLES)
+        nodes = self.select_local_processes("sampler", *NODE_ROLES)
         members = self.select_local_processes("etcd")
         for process in nodes:
             self.send_signal(process, signal.SIGKILL)
@@ -194,7 +212,8 @@ class Cluster:
         metrics = None if process.role == "etcd" else fetch_text(f"{process.url}/metrics")
         for line in (metrics or "").splitlines():
             name, _, value = line.rpartition(" ")
-            if name[:1] != "#" and name.partition("{")[0].endswith(("_total", "_sum", "_count")):
+            is_counter = name.partition("{")[0].endswith(("_total", "_sum", "_count"))
+            if name[:1] != "#" and (is_counter or name.startswith(STAGE_BUCKET_METRIC)):
                 counters[name] = float(value)
         return counters
 

@@ -8,6 +8,8 @@ from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
+from scale_cluster import STAGE_BUCKET_METRIC
+
 LATENCY_LIMIT_MS = 80
 WRITE_LATENCY_LIMIT_MS = 1000
 MIN_RECALL = 0.95
@@ -50,6 +52,7 @@ def summarize_searches(results: list[JsonObject], process_count: int) -> JsonObj
         "p50_ms": compute_quantile_ms(latencies, 0.5),
         "p99_ms": compute_quantile_ms(latencies, 0.99),
         "window_p99_ms": [round(compute_quantile_ms(window, 0.99), 0) for window in windows],
+        "window_p50_ms": [round(compute_quantile_ms(window, 0.5), 0) for window in windows],
         "write_p99_ms": compute_quantile_ms([trial["write_histogram"] for trial in trials], 0.99),
         "truth_recall": compute_weighted_mean(mixes, "truth_recall", "truth_query_count"),
         "truth_query_count": sum(mix["truth_query_count"] for mix in mixes),
@@ -70,6 +73,30 @@ def summarize_searches(results: list[JsonObject], process_count: int) -> JsonObj
     return summary
 
 
+def interpolate_quantile_ms(buckets: list[tuple[float, float]], fraction: float) -> float:
+    """`buckets` are ascending pairs of an upper bound in seconds and a cumulative count."""
+    rank = fraction * buckets[-1][1]
+    for (lower, lower_count), (upper, upper_count) in itertools.pairwise([(0, 0), *buckets]):
+        if upper_count >= rank:
+            share = (rank - lower_count) / (upper_count - lower_count)
+            return 1000 * (lower + (upper - lower) * share)
+    return math.inf
+
+
+def summarize_stages(totals: dict[str, float]) -> JsonObject:
+    stages = defaultdict(list)
+    for name, rate in totals.items():
+        if match := re.match(STAGE_BUCKET_METRIC + r'{stage="(\w+)",le="([^"]+)"', name):
+            stages[match[1]].append((float(match[2]), rate))
+    return {
+        f"{stage} p50 and p99 ms": [
+            round(interpolate_quantile_ms(sorted(buckets), fraction), 1) for fraction in [0.5, 0.99]
+        ]
+        for stage, buckets in stages.items()
+        if max(buckets)[1] > 0
+    }
+
+
 def summarize_servers(usages: list[JsonObject]) -> JsonObject:
     """Each of `usages` has a process's role, and the increase per second of its counters."""
     core_counts = defaultdict(list)
@@ -88,7 +115,7 @@ def summarize_servers(usages: list[JsonObject]) -> JsonObject:
             summary[f"mean {name.replace('_sum', '', 1)}"] = rate / count
         elif re.match(r"sivf_(search|worker)_\w+_total", name) and rate > 0:
             summary[f"rate {name}"] = rate
-    return summary
+    return summary | summarize_stages(totals)
 
 
 def summarize_trial(directory: Path, trial_name: str, process_count: int) -> JsonObject:
@@ -99,7 +126,8 @@ def summarize_trial(directory: Path, trial_name: str, process_count: int) -> Jso
         return [json.loads(text) for text in texts if text]
 
     searches = summarize_searches(read_files("bench.json"), process_count)
-    return searches | summarize_servers(read_files("usage.json"))
+    events = {name: text for event in read_files("event.json") for name, text in event.items()}
+    return searches | events | summarize_servers(read_files("usage.json"))
 
 
 def format_summary(trial_name: str, summary: JsonObject) -> str:

@@ -28,10 +28,12 @@ def test_run_reports_a_healthy_and_a_paused_trial(tmp_path):
             f"--port={reserve_ports(30, stack)}",
             *["--workers=4", "--rows=5000", "--dimension=64", "--mixes=uniform", "--rates=50"],
             *["--write-rate=20", "--duration=3", "--pause=1", "--trial-gap=2"],
+            *["--event=1:pause:worker3", "--event=0:import:operator0"],
         )
     assert result.returncode == 0, result.stderr
     lines = result.stdout.splitlines()
-    assert sum(line.endswith("-uniform-50-paused") for line in lines) == 1
+    assert sum(line.endswith("-uniform-50-pause-import") for line in lines) == 1
+    assert "  import of operator0 at 0 s: exit status 0" in result.stdout, result.stderr
     assert lines.count("  missing_load_process_count: 0") == 2, result.stderr
     assert lines.count("  wrong_answer_count: 0") == 2
     rates = [float(line.split()[1]) for line in lines if "answered_qps" in line]

@@ -88,6 +88,16 @@ TEST_F(AnswerChecksTest, RejectsRowThatWasNeverInserted) {
   }
 }
 
+TEST_F(AnswerChecksTest, AcceptsExtraRowOnlyAtItsDistance) {
+  const Query query = CreateProbe({.id = kFirstExtraRowId});
+  collection_.GetRows()[kFirstExtraRowId] = query.vector;
+  Answer answer = collection_.Search(query.vector);
+  ASSERT_EQ(answer.hits[0].id, kFirstExtraRowId);
+  EXPECT_OK(Check(query, answer));
+  answer.hits[0].id = kFirstExtraRowId + 1;
+  EXPECT_THAT(Check(query, answer), IsWrong("has distance 0,"));
+}
+
 TEST_F(AnswerChecksTest, RejectsSnapshotOlderThanAnAcknowledgedWrite) {
   query_.min_snapshot_version = 12;
   answer_.snapshot_version = 11;

@@ -37,7 +37,7 @@ Task<absl::StatusOr<std::vector<RowId>>> FindInsertedIds(
 
 absl::StatusOr<RowBatch> DatasetReader::ReadRows(uint64_t begin,
                                                  size_t count) const {
-  RowBatch rows = dataset_.GenerateRows(begin, count);
+  RowBatch rows = dataset_.GenerateRows(first_id_ + begin, count);
   if (truth_ != nullptr) truth_->OfferRows(rows);
   return rows;
 }

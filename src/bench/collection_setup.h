@@ -14,13 +14,16 @@
 
 namespace sivf {
 
-// The rows [0, row_count) of `dataset`, generated on demand. Offers them to
-// `truth` unless it is null.
+// `row_count` rows of `dataset` from `first_id`, generated on demand. Offers
+// them to `truth` unless it is null.
 class DatasetReader final : public RowReader {
  public:
   DatasetReader(const SyntheticDataset& dataset, uint64_t row_count,
-                TruthCollector* truth)
-      : dataset_(dataset), row_count_(row_count), truth_(truth) {}
+                TruthCollector* truth, RowId first_id = 0)
+      : dataset_(dataset),
+        row_count_(row_count),
+        truth_(truth),
+        first_id_(first_id) {}
 
   size_t GetDimension() const override { return dataset_.GetDimension(); }
   uint64_t GetRowCount() const override { return row_count_; }
@@ -31,6 +34,7 @@ class DatasetReader final : public RowReader {
   const SyntheticDataset& dataset_;
   const uint64_t row_count_;
   TruthCollector* const truth_;
+  const RowId first_id_;
 };
 
 // Yields a block of `plan` from which no earlier run has written: 0 for a

@@ -69,13 +69,17 @@ void GroundTruth::IncludeWrites(Executor& executor) {
 
 RecallCount GroundTruth::MeasureRecall(const TruthSample& sample) const {
   RecallCount count = {.query_count = 1};
+  const uint64_t max_expected_count =
+      kHitCount -
+      std::ranges::count_if(sample.answer.hits, IsExtraRow, &AnswerHit::id);
   for (const Neighbor& neighbor : neighbors_[sample.truth_index]) {
+    if (count.expected_count == max_expected_count) break;
     if (history_.EstimateVisibility(neighbor.version, sample.interval) ==
         Visibility::kNever) {
       continue;
     }
     count.found_count += HasHit(sample.answer, neighbor.version.id) ? 1 : 0;
-    if (++count.expected_count == kHitCount) break;
+    ++count.expected_count;
   }
   return count;
 }

@@ -50,6 +50,7 @@ class GroundTruth {
 
   // Counts how many of the rows that were nearest during the search it found.
   // A row with a concurrent write is expected, so recall is never overstated.
+  // The truth has no extra rows, so each one in the answer displaces its last.
   // Requires a call of IncludeWrites after the search.
   RecallCount MeasureRecall(const TruthSample& sample) const;
 

@@ -55,6 +55,15 @@ TEST_F(GroundTruthTest, RecallCountsMissedRows) {
   EXPECT_EQ(truth.MeasureRecall({3, kBeforeWrites, answer}).GetRecall(), 0.9);
 }
 
+TEST_F(GroundTruthTest, RecallOmitsTheRowsThatExtraRowsDisplace) {
+  const GroundTruth truth(catalog_, history_, ids_);
+  Answer answer = SearchTruthQuery(3);
+  answer.hits[0].id = kFirstExtraRowId;
+  const RecallCount count = truth.MeasureRecall({3, kBeforeWrites, answer});
+  EXPECT_EQ(count.expected_count, kHitCount - 1);
+  EXPECT_EQ(count.found_count, kHitCount - 2);
+}
+
 TEST_F(GroundTruthTest, RecallIsRelativeToTheWritesBeforeTheSearch) {
   GroundTruth truth(catalog_, history_, ids_);
   const Answer old_answer = SearchTruthQuery(3);

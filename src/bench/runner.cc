@@ -249,6 +249,18 @@ absl::Status LoadShare(const ClusterEndpoints& endpoints,
       .status();
 }
 
+absl::Status ImportExtraRows(const ClusterEndpoints& endpoints,
+                             const BenchmarkSettings& settings,
+                             uint64_t row_count) {
+  SIVF_ASSIGN_OR_RETURN(const auto dataset, CreateDataset(settings.dataset));
+  ImportSettings import_settings = MakeImportSettings(settings);
+  import_settings.requires_empty_collection = false;
+  return ImportRows(
+      endpoints,
+      DatasetReader(*dataset, row_count, /*truth=*/nullptr, kFirstExtraRowId),
+      import_settings);
+}
+
 absl::StatusOr<std::vector<MixResult>> RunBenchmark(
     const ClusterEndpoints& endpoints, const BenchmarkSettings& settings) {
   SIVF_RETURN_IF_ERROR(ValidateProcessSettings(settings));

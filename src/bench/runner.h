@@ -61,6 +61,11 @@ absl::Status LoadShare(const ClusterEndpoints& endpoints,
                        const BenchmarkSettings& settings,
                        const std::string& job_id);
 
+// Imports `row_count` extra rows into a loaded collection, also during a run.
+absl::Status ImportExtraRows(const ClusterEndpoints& endpoints,
+                             const BenchmarkSettings& settings,
+                             uint64_t row_count);
+
 // Returns one result per mix, also if answers were wrong. Blocks.
 absl::StatusOr<std::vector<MixResult>> RunBenchmark(
     const ClusterEndpoints& endpoints, const BenchmarkSettings& settings);

@@ -91,6 +91,9 @@ Visibility WriteHistory::GetEffect(uint64_t number, RequestInterval search,
 Visibility WriteHistory::DeriveVisibility(RowVersion version,
                                           RequestInterval search,
                                           bool estimates) const {
+  if (IsExtraRow(version.id)) {
+    return version.is_written ? Visibility::kNever : Visibility::kPossible;
+  }
   const std::optional<uint64_t> number = plan_.FindWriteNumber(version.id);
   if (!number.has_value()) return Visibility::kNever;
   const WriteKind kind = plan_.GetWrite(*number).kind;

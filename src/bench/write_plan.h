@@ -23,6 +23,14 @@ struct RowVersion {
   bool is_written = false;  // False for the loaded vector.
 };
 
+// The extra rows, which an import may add during a run, have the IDs from here.
+inline constexpr RowId kFirstExtraRowId = RowId{1} << 60;
+inline constexpr uint64_t kMaxExtraRowCount = UINT32_MAX;
+
+inline bool IsExtraRow(RowId id) {
+  return id >= kFirstExtraRowId && id < kFirstExtraRowId + kMaxExtraRowCount;
+}
+
 // The numbered sequence of all writes to a collection that was loaded with the
 // IDs [0, loaded_row_count). Each block of ten holds two deletes, one upsert
 // and seven inserts, until no loaded row is left and all writes are inserts.

@@ -31,6 +31,7 @@ struct BenchArguments {
   bool discovers_coordinators = false;
   bool starts_shared_load = false;
   std::string load_job_id;
+  uint64_t extra_row_count = 0;
 };
 
 // Adds an integer option whose default is the current `value`. The help omits a
@@ -136,11 +137,17 @@ void AddSharedLoadOptions(CLI::App& command, BenchArguments& arguments) {
   CLI::Option* start = command.add_flag(
       "--start-load", arguments.starts_shared_load,
       "Only create the collection, and print a job ID for --load-job");
-  command
-      .add_option("--load-job", arguments.load_job_id,
-                  "Only upload this process's share of the rows to this job")
-      ->type_name("JOB_ID")
-      ->excludes(start);
+  CLI::Option* share =
+      command
+          .add_option(
+              "--load-job", arguments.load_job_id,
+              "Only upload this process's share of the rows to this job")
+          ->type_name("JOB_ID")
+          ->excludes(start);
+  AddSetting(command, "--extra-rows", arguments.extra_row_count, 1,
+             kMaxExtraRowCount,
+             "Only import this many further rows, also during another run")
+      ->excludes(start, share);
 }
 
 absl::Status RunBench(const BenchArguments& arguments) {
@@ -171,6 +178,10 @@ absl::Status RunBench(const BenchArguments& arguments) {
   if (!arguments.load_job_id.empty()) {
     return LoadShare(arguments.client.endpoints, settings,
                      arguments.load_job_id);
+  }
+  if (arguments.extra_row_count > 0) {
+    return ImportExtraRows(arguments.client.endpoints, settings,
+                           arguments.extra_row_count);
   }
   ClusterEndpoints endpoints = arguments.client.endpoints;
   if (arguments.discovers_coordinators) {
