@@ -109,6 +109,10 @@ class LoadedCluster:
     def _wait_for_each_job(self) -> None:
         """Requires that maintenance still works after the faults."""
         start = time.monotonic()
+        # In this order no timeout spans more than two of them. JOB_CYCLE could put all before one.
+        self.recorder.request_jobs(
+            "import", "compact", "import_with_centroids", "full_compact", "train"
+        )
         for job in ("import", "compact", "full_compact", "train"):
             wait_until(
                 lambda name=job: self.recorder.list_responding_nodes(name, start), f"a new {job}"

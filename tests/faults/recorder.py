@@ -99,6 +99,7 @@ class Recorder:
         self._pool = ThreadPoolExecutor(MAX_CLIENTS_PER_NODE * self._node_count)
         self._futures = []
         self._replayable_writes: deque[tuple[Call, dict]] = deque(maxlen=1000)
+        self._requested_jobs: deque[str] = deque()
         self._last_write = (0, [0])
         self._search = (0.0, {})
         # The latest call of each operation that each node answered with the given status.
@@ -127,6 +128,10 @@ class Recorder:
     def start_jobs(self) -> None:
         """Adds the jobs of JOB_CYCLE to the load. They change the layout and the fingerprints."""
         self._start_client(self._run_jobs)
+
+    def request_jobs(self, *jobs: str) -> None:
+        """Runs `jobs` after the present one, and then continues with JOB_CYCLE."""
+        self._requested_jobs.extend(jobs)
 
     def stop_load(self) -> None:
         self._is_stopped.set()
@@ -288,9 +293,9 @@ class Recorder:
             self._remember_call(client.send_request(operation, node_index, body))
 
     def _run_jobs(self, client: RecordingClient, generator: random.Random) -> None:
-        for job in itertools.cycle(JOB_CYCLE):
-            if self._is_stopped.wait(JOB_INTERVAL_S):
-                return
+        cycle = itertools.cycle(JOB_CYCLE)
+        while not self._is_stopped.wait(JOB_INTERVAL_S):
+            job = self._requested_jobs.popleft() if self._requested_jobs else next(cycle)
             if job.startswith("import"):
                 groups = generator.sample(range(GROUP_COUNT), IMPORT_GROUP_COUNT)
                 racing_groups = groups[:RACING_GROUP_COUNT] if job == "import" else None
