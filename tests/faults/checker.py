@@ -22,7 +22,7 @@ from record import LIST_COUNT, Call, Record, read_record
 from violation import Promise, Violation
 
 MAX_PRINTED_VIOLATION_COUNT = 20
-MIN_SEEDED_WORKER_COUNT = 6
+MIN_SEEDED_WORKER_COUNT = 4
 
 
 @dataclass

@@ -8,14 +8,12 @@ import os
 import time
 
 import pytest
-from availability import MAX_OUTAGE_S
 from fault_schedule import FAULT_DURATIONS_S, FaultSchedule
-from loaded_cluster import COLLECTION, LoadedCluster
+from loaded_cluster import LoadedCluster
 from partition_proxy import PROXY_HOST, PartitionProxy
-from record import LIST_COUNT
+from seed_round_schedule import SeedRoundSchedule
 from static_collection import create_static_collection, search_all_rows
 
-from support.metrics import scrape_metrics
 from support.waiting import wait_until
 
 SEED = int(os.environ.get("SIVF_FAULT_SEED", "1"))
@@ -80,31 +78,9 @@ def test_keeps_promises_under_faults(start_cluster, name):
 def test_keeps_promises_in_searches_with_a_seed_round(start_cluster):
     cluster = start_cluster(node_count=6)
     kinds = ["pause node", "kill node", "wipe node", "pause non_replicas"]
-
-    def count_seed_rounds(node_id: str) -> float:
-        metrics = scrape_metrics(cluster.get_client(node_id))
-        return metrics.get_sum("sivf_search_stage_duration_seconds_count", stage="seed_round")
-
-    def wait_for_seed_round(faulty_ids: set[str]) -> None:
-        node_id = min(set(cluster.node_ids) - faulty_ids)
-        initial_count = count_seed_rounds(node_id)
-
-        def has_new_seed_round() -> bool:
-            # Few searches of the load qualify: without `allow_partial`, thresholds are predicted.
-            node_index = cluster.node_ids.index(node_id)
-            loaded.recorder.send_search(node_index, nprobe=LIST_COUNT // 2, allow_partial=True)
-            return count_seed_rounds(node_id) > initial_count
-
-        try:
-            wait_until(has_new_seed_round, f"{node_id} runs a seed round", MAX_OUTAGE_S)
-        except AssertionError as error:
-            error.add_note(str(cluster.get_collection(COLLECTION, node_id).describe()["segments"]))
-            raise
-
     with LoadedCluster(cluster, starts_jobs=False) as loaded:
-        # A seed round needs shards of one fingerprint, which last only while no job runs.
-        cluster.get_collection(COLLECTION).post("compact", full=True)
-        FaultSchedule(loaded, SEED, check_fault=wait_for_seed_round).run_faults(kinds, ROUND_COUNT)
+        # A seed round needs the import's shards, which last only while no job runs.
+        SeedRoundSchedule(loaded, SEED).run_faults(kinds, ROUND_COUNT)
         loaded.recorder.start_jobs()
         FaultSchedule(loaded, SEED).run_faults(kinds, ROUND_COUNT)
 
