@@ -10,7 +10,7 @@ import pytest
 import sivf
 from sivf._dispatcher import ConnectError, Dispatcher, Response
 from sivf.aio import AsyncClient
-from support.client import Client
+from support.client import MAX_TIMEOUT_MS, Client
 from support.cluster import BINARY, run_sivf
 from support.metrics import scrape_metrics
 from support.ports import reserve_ports
@@ -57,12 +57,13 @@ def test_clients_send_searches_to_the_discovered_coordinator(cluster_and_gateway
 
     async def search_asynchronously() -> None:
         async with AsyncClient(endpoint, discover_coordinators=True) as client:
-            await client.get_collection("items").search([0.0], k=1)
+            await client.get_collection("items").search([0.0], k=1, timeout_ms=MAX_TIMEOUT_MS)
 
     with sivf.Client(endpoint, discover_coordinators=True) as client:
         items = client.create_collection("items", 1)
         items.upsert([7], [[1.0]])
-        items.search([0.0], k=1)
+        # A retry after a timeout would count again, or go to the given endpoint.
+        items.search([0.0], k=1, timeout_ms=MAX_TIMEOUT_MS)
         asyncio.run(search_asynchronously())
         assert count_search_batches(gateway) == 2
 
