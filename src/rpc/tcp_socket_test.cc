@@ -24,7 +24,9 @@ class ConnectToAnyEndpointTest : public testing::Test {
   AsioEventLoop loop_;
   TcpAcceptor silent_ = *ListenTcp(loop_.GetIoContext(), {"127.0.0.1", 0});
   TcpAcceptor healthy_ = *ListenTcp(loop_.GetIoContext(), {"127.0.0.1", 0});
-  TcpSocket queued_socket_{loop_.GetIoContext()};
+  // A port that `connect` had chosen could also become the source port of a
+  // connection to it, which would then succeed by connecting to itself.
+  TcpSocket queued_socket_{loop_.GetIoContext(), tcp::endpoint(tcp::v4(), 0)};
 };
 
 TEST_F(ConnectToAnyEndpointTest, PassesSilentAndRefusingEndpoints) {
