@@ -47,11 +47,12 @@ def read_machines(directory: Path, processes: list[Process]) -> list[Machine]:
 
 
 def find_phases(machines: list[Machine]) -> list[Phase]:
-    """A phase lasts while the text of the jobs' progress stays equal up to its first number."""
+    """A phase lasts while the jobs' progress stays equal, apart from its numbers."""
     phases: list[Phase] = []
     samples = [sample for machine in machines for sample in machine.samples]
     for sample in [sample for sample in samples if sample["jobs"] is not None]:
-        name = ", ".join(re.split(r"[:\d]", progress)[0].strip() for progress in sample["jobs"])
+        steps = [progress.rpartition("; ")[2] for progress in sample["jobs"]]
+        name = ", ".join(re.split(r"[:\d]", step)[0].strip() for step in steps)
         start = phases[-1].end if phases else sample["start"]
         if phases and phases[-1].name == name:
             start = phases.pop().start

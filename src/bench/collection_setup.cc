@@ -18,6 +18,32 @@ constexpr uint64_t kMinAssumedProcessCount = 64;
 // where this many blocks per process have none, which is more than a run skips.
 constexpr uint64_t kScanBlocksPerProcess = 4;
 
+// Yields the existing ones among `ids`.
+Task<absl::StatusOr<std::vector<RowId>>> FindExistingIds(
+    ClusterAccess cluster, const RequestFactory& requests,
+    std::vector<RowId> ids) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string response,
+      co_await cluster.CallUntimed(requests.CreateGetRequest(ids)));
+  co_return ParseRowIds(response);
+}
+
+// The extra rows have consecutive IDs, and no write deletes them.
+Task<absl::StatusOr<uint64_t>> CountExtraRows(ClusterAccess cluster,
+                                              const RequestFactory& requests) {
+  for (uint64_t count = 0;;) {
+    std::vector<RowId> probed_ids;
+    for (uint64_t step = 1; step <= kMaxExtraRowCount; step *= 2) {
+      probed_ids.push_back(kFirstExtraRowId + count + step - 1);
+    }
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const std::vector<RowId> ids,
+        co_await FindExistingIds(cluster, requests, std::move(probed_ids)));
+    if (ids.empty()) co_return count;
+    count = std::ranges::max(ids) - kFirstExtraRowId + 1;
+  }
+}
+
 // Yields the existing ones among the rows that the last write of each of
 // `block_count` blocks inserts.
 Task<absl::StatusOr<std::vector<RowId>>> FindInsertedIds(
@@ -27,10 +53,7 @@ Task<absl::StatusOr<std::vector<RowId>>> FindInsertedIds(
   for (uint64_t i = 1; i <= block_count; ++i) {
     ids.push_back(plan.GetWrite(((first_block + i) * kBlockSize) - 1).id);
   }
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const std::string response,
-      co_await cluster.CallUntimed(requests.CreateGetRequest(ids)));
-  co_return ParseRowIds(response);
+  co_return co_await FindExistingIds(cluster, requests, std::move(ids));
 }
 
 }  // namespace
@@ -52,8 +75,12 @@ Task<absl::StatusOr<uint64_t>> FindFirstUnwrittenBlock(
       co_await cluster.CallUntimed(requests.CreateDescribeRequest()));
   SIVF_CO_ASSIGN_OR_RETURN(const uint64_t actual_dimension,
                            ParseIntegerField(collection, "dimension"));
-  SIVF_CO_ASSIGN_OR_RETURN(const uint64_t row_count,
+  SIVF_CO_ASSIGN_OR_RETURN(const uint64_t total_row_count,
                            ParseIntegerField(collection, "row_count"));
+  SIVF_CO_ASSIGN_OR_RETURN(const uint64_t extra_row_count,
+                           co_await CountExtraRows(cluster, requests));
+  const uint64_t row_count =
+      total_row_count - std::min(extra_row_count, total_row_count);
   // Each process may have sent the deletes of a block, and not its inserts.
   const uint64_t loaded_row_count = plan.GetLoadedRowCount();
   if (actual_dimension != dimension ||

@@ -255,6 +255,17 @@ TEST_F(LoadDriverTest, ComparisonStartsNoExactSearchAfterItsTimeLimit) {
             5 * kWideQueriesPerExactQuery);
 }
 
+TEST_F(LoadDriverTest, ExtraRowsDoNotCountAsWrites) {
+  for (RowId id = kFirstExtraRowId; id < kFirstExtraRowId + 100; ++id) {
+    const ClusterAccess cluster = {simulator_.GetLoop(), client_};
+    ASSERT_OK(simulator_.RunTask(
+        cluster.CallUntimed(requests_.CreateBulkUpsertRequest(
+            catalog_, std::span<const RowId>(&id, 1)))));
+  }
+  ASSERT_OK_AND_ASSIGN(const uint64_t block, FindFirstBlock(kRowCount));
+  EXPECT_EQ(block, 0);
+}
+
 TEST_F(LoadDriverTest, RefusesCollectionWithTooFewRows) {
   EXPECT_THAT(FindFirstBlock(2 * kRowCount),
               IsError(absl::StatusCode::kFailedPrecondition, "has 1000 rows"));
