@@ -172,6 +172,9 @@ void FrameConnection::HandleHeartbeatTimer() {
     return Close(absl::UnavailableError(absl::StrFormat(
         "received nothing for %d ms", limits_.silence_timeout / 1ms)));
   }
+  if (HasExceededIdleTimeout()) {
+    return Close(absl::UnavailableError("the connection was idle"));
+  }
   if (!std::exchange(has_written_since_heartbeat_, false) && queue_.empty()) {
     QueueFrame({.kind = FrameKind::kHeartbeat});
   }

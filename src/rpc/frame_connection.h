@@ -57,6 +57,9 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
 
   virtual void HandleClose(const absl::Status& reason) = 0;
 
+  // Called once per heartbeat interval. True closes the connection.
+  virtual bool HasExceededIdleTimeout() const { return false; }
+
   AsioEventLoop& GetLoop() const { return loop_; }
   bool HasStartedWriting() const { return has_started_writing_; }
 

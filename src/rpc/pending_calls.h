@@ -37,6 +37,7 @@ class PendingCalls {
   // Returns an ID that this object has never returned before.
   CallId AddCall(MonotonicTime deadline, Transport::ResponseCallback callback);
 
+  bool IsEmpty() const { return calls_.empty(); }
   bool Contains(CallId call_id) const { return calls_.contains(call_id); }
 
   // Runs the call's callback, unless the call has already completed.

@@ -40,9 +40,11 @@ absl::Status MakeFrameKindError(const Frame& frame) {
 // Sends requests to one node and receives their responses.
 class OutboundConnection final : public FrameConnection {
  public:
-  OutboundConnection(AsioEventLoop& loop, Limits limits, const NodeId& node_id)
+  OutboundConnection(AsioEventLoop& loop, Limits limits, const NodeId& node_id,
+                     Duration idle_timeout)
       : FrameConnection(loop, limits),
         node_id_(node_id),
+        idle_timeout_(idle_timeout),
         calls_(loop, node_id) {}
 
   void Connect(const NetworkAddress& address, const TlsContext& tls) {
@@ -57,6 +59,7 @@ class OutboundConnection final : public FrameConnection {
 
   void Call(uint16_t method_id, std::string request, MonotonicTime deadline,
             Transport::ResponseCallback callback) {
+    last_call_time_ = GetLoop().GetTime();
     const PendingCalls::CallId call_id =
         calls_.AddCall(deadline, std::move(callback));
     if (QueueFrame({.kind = FrameKind::kRequest,
@@ -109,13 +112,20 @@ class OutboundConnection final : public FrameConnection {
     calls_.FailAllCalls(close_error_);
   }
 
+  bool HasExceededIdleTimeout() const override {
+    return calls_.IsEmpty() &&
+           GetLoop().GetTime() - last_call_time_ >= idle_timeout_;
+  }
+
   absl::Status MakeError(std::string_view cause) const {
     return absl::UnavailableError(
         absl::StrFormat("node %s is unavailable: %s", node_id_, cause));
   }
 
   const NodeId node_id_;
+  const Duration idle_timeout_;
   PendingCalls calls_;
+  MonotonicTime last_call_time_;
   // Both are set by HandleClose.
   absl::Status close_error_ = absl::UnavailableError("connection closed");
   MonotonicTime reconnect_time_ = MonotonicTime::max();
@@ -342,7 +352,12 @@ class TcpTransportImpl final : public TcpTransport {
                                  ? options.bulk_silence_timeout
                                  : options.interactive_silence_timeout,
           .max_queued_bytes = options.max_queued_bytes};
-      connection = std::make_shared<OutboundConnection>(loop_, limits, node_id);
+      const bool has_idle_timeout =
+          traffic_class == TrafficClass::kBulk &&
+          peers_.size() > options.max_peer_count_without_idle_timeout;
+      connection = std::make_shared<OutboundConnection>(
+          loop_, limits, node_id,
+          has_idle_timeout ? options.bulk_idle_timeout : Duration::max());
       connection->Connect(peer.address, options.tls.client);
     }
     return *connection;

@@ -20,6 +20,12 @@ struct TcpTransportOptions {
   // Failing a bulk call can waste minutes of work, so its timeout is longer.
   Duration interactive_silence_timeout = 3s;
   Duration bulk_silence_timeout = 10s;
+  // A node with more peers than this closes a bulk connection that has no
+  // pending call and has started none within the timeout. An import connects
+  // all pairs of workers, whose heartbeats would then never end. See
+  // journal/large-fan-out.md.
+  size_t max_peer_count_without_idle_timeout = 64;
+  Duration bulk_idle_timeout = 90s;
   // Per connection and direction. One message may exceed it.
   size_t max_queued_bytes = size_t{128} << 20;
   // The total of the incomplete requests of all connections.

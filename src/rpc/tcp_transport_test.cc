@@ -20,6 +20,7 @@ constexpr MethodInfo kEcho{.id = 1};
 constexpr MethodInfo kBulkEcho{.id = 1, .traffic_class = TrafficClass::kBulk};
 constexpr MethodInfo kFail{.id = 2};
 constexpr MethodInfo kHold{.id = 3};  // Stores the call in `held_calls_`.
+constexpr MethodInfo kBulkHold{.id = 3, .traffic_class = TrafficClass::kBulk};
 constexpr Duration kLongTimeout = 60s;
 
 class TcpTransportTest : public testing::Test {
@@ -179,6 +180,43 @@ TEST_F(TcpTransportTest, ReplacesTheConnectionToASilentPeer) {
   SetServerPort(silent.local_endpoint().port());
   EXPECT_THAT(Await(StartCall(kEcho, "")),
               IsError(StatusCode::kUnavailable, "nothing for 200 ms"));
+}
+
+TEST_F(TcpTransportTest, ClosesAnIdleBulkConnectionOnlyWithManyPeers) {
+  // While it has the one permitted connection, the server closes any other.
+  const TcpTransportOptions options{.heartbeat_interval = 10ms,
+                                    .max_peer_count_without_idle_timeout = 1,
+                                    .bulk_idle_timeout = 1ms,
+                                    .max_inbound_connection_count = 1};
+  for (const bool has_many_peers : {false, true}) {
+    RestartTransports(options);
+    if (has_many_peers) client_->SetAddress("other", "127.0.0.1:1");
+    // A pending call keeps its connection open.
+    const auto slow = StartCall(kBulkHold, "");
+    WaitForHeldCalls(1);
+    loop_.RunTask(SleepFor(loop_, 100ms));
+    std::exchange(held_calls_, {})[0].respond("slow");
+    EXPECT_EQ(Await(slow), Response("slow"));
+
+    const MonotonicTime deadline =
+        loop_.GetTime() + (has_many_peers ? kLongTimeout : 100ms);
+    bool is_closed = false;
+    while (!is_closed && loop_.GetTime() < deadline) {
+      loop_.RunTask(SleepFor(loop_, 10ms));
+      is_closed = Await(StartCall(kEcho, "")).ok();
+    }
+    EXPECT_EQ(is_closed, has_many_peers);
+  }
+}
+
+TEST_F(TcpTransportTest, ReconnectsForACallAfterTheIdleTimeout) {
+  RestartTransports({.heartbeat_interval = 1ms,
+                     .max_peer_count_without_idle_timeout = 0,
+                     .bulk_idle_timeout = 0ms});
+  for (int call = 0; call < 50; ++call) {
+    EXPECT_EQ(Await(StartCall(kBulkEcho, "a")), Response("a"));
+    loop_.RunTask(SleepFor(loop_, call * 50us));
+  }
 }
 
 TEST_F(TcpTransportTest, FullQueueRefusesCallsUntilItsRequestsExpire) {
