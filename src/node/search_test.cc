@@ -409,6 +409,42 @@ TEST_F(SeededSearchTest, AnnouncedBurstIsOneBatchWithTheSameResults) {
   }
 }
 
+TEST_F(SeededSearchTest, BatchDelayGrowsWithTheRunningQueriesPerWorker) {
+  SimulatedNodes& nodes = collection_.GetNodes();
+  EventLoop& loop = nodes.GetContext(collection_.GetClientIndex()).loop;
+  SearchOptions options{.k = 10, .probe_count = 4};
+  // Every batch then keeps running, because it gets no read index.
+  nodes.IsolateNode(collection_.GetClientIndex());
+  const auto measure_delay_ms = [&](size_t query_count) {
+    const uint64_t batch_count = CountBatches();
+    const MonotonicTime start_time = loop.GetTime();
+    SearchRequest request{.queries = MakeRequestVectors(
+                              queries_.GetVectors().GetRows(0, query_count)),
+                          .options = options,
+                          .arrival_time = start_time};
+    Spawn(loop,
+          GetService().Search(MaintainedCollection::kName, std::move(request)),
+          [](const auto& /*outcome*/) {});
+    while (CountBatches() == batch_count &&
+           loop.GetTime() < start_time + 20ms) {
+      nodes.RunFor(50us);
+    }
+    return (loop.GetTime() - start_time) / 1.0ms;
+  };
+
+  constexpr double kFullDelayMs = 0.75 * (kNodeCount + 1);
+  EXPECT_NEAR(measure_delay_ms(1), 0, 0.3);
+  EXPECT_NEAR(measure_delay_ms(3), kFullDelayMs / kNodeCount, 0.3);
+  EXPECT_NEAR(measure_delay_ms(8), kFullDelayMs * 4 / kNodeCount, 0.3);
+  EXPECT_NEAR(measure_delay_ms(1), kFullDelayMs, 0.3);
+
+  // Each of these queries asks a holder of every segment.
+  options.force_per_segment_routing = true;
+  EXPECT_NEAR(measure_delay_ms(1), 0, 0.3);
+  EXPECT_NEAR(measure_delay_ms(1), kFullDelayMs, 0.3);
+  nodes.RunFor(2 * options.timeout);
+}
+
 TEST_F(SeededSearchTest, SilentHoldersDelayOnlyTheQueriesThatNeedThem) {
   const SearchOptions options{.k = 10, .probe_count = 4, .allow_partial = true};
   const std::vector<SearchResult> expected = Search(options);

@@ -23,6 +23,9 @@ constexpr size_t kFullBatchQueryCount = 512;
 // keeps their share of a busy node's time roughly constant.
 constexpr Duration kDelayPerWorker = 750us;
 
+// Up to this many workers, a query asks most of them.
+constexpr size_t kMaxFullDelayWorkerCount = 7;
+
 // The end of a timeout is reserved for completing a partial result or a refusal
 // that names the missing segments.
 constexpr Duration kMaxReservedTime = 50ms;
@@ -194,12 +197,25 @@ Duration SearchBatcher::GetBatchDelay(const Queue& queue,
   if (is_ready && (batch.has_burst_ended || batch.requests.size() == 1)) {
     return Duration::zero();
   }
-  const auto worker_count = static_cast<Duration::rep>(
-      context_.fanout.GetLayout(batch.collection->GetLatestSnapshot())
-          ->GetWorkerCount());
+  const Snapshot& snapshot = batch.collection->GetLatestSnapshot();
+  const size_t worker_count =
+      context_.fanout.GetLayout(snapshot)->GetWorkerCount();
   const Duration delay =
-      std::min(max_delay, kDelayPerWorker * (worker_count + 1));
-  return is_ready ? delay / kBurstDelayDivisor : delay;
+      std::min(max_delay,
+               kDelayPerWorker * static_cast<Duration::rep>(worker_count + 1));
+  if (is_ready) return delay / kBurstDelayDivisor;
+  // Queries that ask most workers share messages in a batch of any size.
+  if (worker_count <= kMaxFullDelayWorkerCount ||
+      snapshot.manifest->shard_map().boundaries().empty() ||
+      !options.compiled_filter.empty() || options.force_per_segment_routing) {
+    return delay;
+  }
+  // The others share few until about one query per worker is running. See
+  // journal/large-fan-out.md.
+  return delay *
+         static_cast<Duration::rep>(
+             std::min(queue.running_query_count, worker_count)) /
+         static_cast<Duration::rep>(worker_count);
 }
 
 void SearchBatcher::StartEarlyRanking(PendingBatch& batch,
@@ -213,6 +229,7 @@ void SearchBatcher::StartEarlyRanking(PendingBatch& batch,
 void SearchBatcher::StartPendingBatch(QueueIterator queue) {
   context_.loop.CancelTimer(queue->second.pending.timer_id);
   ++queue->second.running_batch_count;
+  queue->second.running_query_count += queue->second.pending.query_count;
   Spawn(context_.loop,
         RunBatch(queue, std::exchange(queue->second.pending,
                                       PendingBatch(context_.loop))));
@@ -240,6 +257,7 @@ Task<> SearchBatcher::RunBatch(QueueIterator queue, PendingBatch batch) {
        .segment_deadline = batch.deadline - reserved_time,
        .tail_deadline = batch.deadline});
   --queue->second.running_batch_count;
+  queue->second.running_query_count -= batch.query_count;
   PostScheduling(queue);
 }
 

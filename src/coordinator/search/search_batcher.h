@@ -64,6 +64,7 @@ class SearchBatcher {
   struct Queue {
     PendingBatch pending;
     size_t running_batch_count = 0;
+    size_t running_query_count = 0;  // Of those batches.
     bool is_scheduling_posted = false;
   };
 
