@@ -38,7 +38,7 @@ The rejected options were reasoned about, not built.
 
 ## Limits
 
-- Heartbeats cost each node up to 8 small writes per second and peer. That is negligible for 40 nodes; for 1,000 (an estimated tenth of a core), idle connections should be closed.
+- Heartbeats cost each node up to 8 small writes per second and peer. That is negligible for 40 nodes; larger clusters [close idle bulk connections](large-fan-out.md#idle-connections).
 - Time in a socket buffer does not count against a deadline, so a node that resumes from a pause handles a few requests whose callers have given up.
 - Checksums are computed on the event loop, at most 256 MiB (an estimated 30 ms) at a time.
 
