@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "controller/policy/repair_policy.h"
 #include "node/maintained_collection.h"
 #include "node/simulated_files.h"
 
@@ -250,9 +251,18 @@ TEST_F(DiskSpaceTest, RepeatedImportRemovesTheFilesOfEarlierAttempts) {
   SetUsedPercentages(10);
   ASSERT_OK(collection_.WaitForJob(job_id));
   collection_.ExpectRows(rows);
-  // A rebalancing may follow the job, and its source copies outlast it by the
-  // retention of snapshots.
-  nodes_.RunFor(5s);
+  // A rebalancing may follow the job, and leaves garbage of its own.
+  NodeIds workers;
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    workers.push_back(nodes_.GetMachineNodeId(node));
+  }
+  ASSERT_TRUE(collection_.WaitForManifest(
+      [&](const proto::Manifest& manifest) {
+        return PlanRebalancing(manifest, {.live_node_ids = workers,
+                                          .destination_node_ids = workers})
+            .empty();
+      },
+      1min));
   ExpectNoGarbage();
   collection_.VerifyRows();
 }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "probing/estimate_check.h"
+#include "probing/list_limit.h"
 #include "probing/long_rows.h"
 #include "probing/portable_math.h"
 #include "probing/shard_dropping.h"
@@ -72,12 +73,7 @@ constexpr double kMaxUnscannedSampleShare = 0.15;
 constexpr double kUnscannedSampleMissFactor = 3;
 constexpr double kNearCopyKeyShare = 0.25;
 
-// The network was not fitted on so many lists of so many rows, and spreads its
-// estimate over far more of them than hold hits. There, a level also limits the
-// lists that the estimate may demand: this many at level 0 for a top-50 search.
-// Late hits still widen a search. See journal/400-workers.md.
-constexpr size_t kMinLimitedListCount = 4096;
-constexpr uint64_t kMinLimitedRowsPerList = 4096;
+// For a top-50 search, if the collection HasListLimit.
 constexpr float kListLimitOfLevel0 = 24;
 constexpr double kDepthPerLimitedList = 1.5;
 // Unlike the accepted estimate, the limit does not follow a raised target by
@@ -230,9 +226,8 @@ class ProbeRule {
   // Returns the scanned lists at which the estimate counts as satisfied. A
   // level that was calibrated without a limit keeps none as the lists grow.
   size_t GetListLimit(EffortLevel level) const {
-    if (goal_.has_filter || IsCentral() || models_.size() > 1 ||
-        list_count_ < kMinLimitedListCount ||
-        goal_.calibrated_row_count < kMinLimitedRowsPerList * list_count_) {
+    if (goal_.has_filter || IsCentral() ||
+        !HasListLimit(goal_.calibrated_row_count, list_count_)) {
       return SIZE_MAX;
     }
     const float limit_level =

@@ -137,6 +137,18 @@ TEST(ProbeRuleTest, LevelLimitsTheEstimatedListsOnlyOfVeryLargeCollections) {
   EXPECT_EQ(count_lists(5000, 0, 0), 24);
   EXPECT_EQ(count_lists(5000, 4, 0), 48);
   EXPECT_EQ(count_lists(5000, 0, 2), 48);
+
+  // The first step of a retraining has moved a twentieth of the rows.
+  const std::vector rankings(2, lists.Rank(kManyListCount));
+  const std::vector<ListStatistics> models = {
+      {Metric::kL2, kManyListCount, 4750 * kManyListCount, lists.summaries},
+      {Metric::kL2, kManyListCount, 250 * kManyListCount, lists.summaries}};
+  ProbeGoal goal = MakeGoal(50, 0, 0.001);
+  goal.calibrated_row_count = kRowsPerList * kManyListCount;
+  EXPECT_THAT(DecideProbes(rankings, models, goal, {}).ranks.size(),
+              testing::AllOf(testing::Ge(24), testing::Le(48)));
+  goal.calibrated_row_count = 4000 * kManyListCount;
+  EXPECT_GT(DecideProbes(rankings, models, goal, {}).ranks.size(), 48);
 }
 
 TEST(ProbeRuleTest, VeryLargeCollectionsHaveWiderListMargins) {

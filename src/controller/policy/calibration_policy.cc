@@ -10,6 +10,7 @@
 #include "controller/policy/shard_policy.h"
 #include "metadata/manifest.h"
 #include "probing/calibration.h"
+#include "probing/list_limit.h"
 
 namespace sivf {
 namespace {
@@ -42,6 +43,10 @@ constexpr double kProvisionalProbeFactor = 3;
 // journal/bug-recall-falls-after-training-commit.md.
 constexpr double kLevelsPerDoublingOfLists = 6;
 constexpr double kMaxLevelIncrease = 32;
+
+// A level that was fitted without a limit of lists says nothing about that
+// limit. This one has twice the lists that 80M and 300M rows needed.
+constexpr EffortLevel kFirstLimitedLevel = 12;
 
 std::set<std::string> GetSegmentFingerprints(const proto::Manifest& manifest) {
   std::set<std::string> fingerprints;
@@ -95,12 +100,18 @@ using Levels = google::protobuf::RepeatedField<EffortLevel>;
 // Returns the levels of a new model of `list_count` lists.
 Levels EstimateLevels(const proto::Manifest& manifest, Levels levels,
                       uint32_t list_count) {
-  const double doubling_count = std::log2(
-      static_cast<double>(list_count) / GetLargestModel(manifest).list_count());
+  const uint32_t old_list_count = GetLargestModel(manifest).list_count();
+  const bool gains_limit =
+      HasListLimit(CountUnmarkedRows(manifest),
+                   std::max(list_count, old_list_count)) &&
+      !HasListLimit(manifest.calibration().row_count(), old_list_count);
+  const double doubling_count =
+      std::log2(static_cast<double>(list_count) / old_list_count);
   const auto increase = static_cast<EffortLevel>(std::ceil(std::clamp(
       kLevelsPerDoublingOfLists * doubling_count, 0.0, kMaxLevelIncrease)));
   for (EffortLevel& level : levels) {
     level = std::max(level, std::min(level + increase, kAllListsLevel));
+    if (gains_limit) level = std::max(level, kFirstLimitedLevel);
   }
   return levels;
 }

@@ -47,6 +47,18 @@ TEST(CalibrationPolicyTest, ProvisionalLevelsGrowWithTheListCount) {
   EXPECT_TRUE(NeedsCalibration(manifest, 0.1));
 }
 
+TEST(CalibrationPolicyTest, ProvisionalLevelsRiseIfTheModelGainsAListLimit) {
+  for (const auto& [old_list_count, expected_level] :
+       {std::pair(4000, 12), {4100, 4}}) {
+    proto::Manifest manifest = MakeTestManifest();
+    manifest.mutable_models(0)->set_list_count(old_list_count);
+    AddTestSegment(manifest, 18'000'000);
+    *manifest.mutable_calibration() = MakeCalibration(manifest, {{3}, {}, 5});
+    EXPECT_THAT(MakeProvisionalCalibration(manifest, 4200).stored_row_levels(),
+                testing::ElementsAre(expected_level));
+  }
+}
+
 TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {
   proto::Manifest manifest = MakeTestManifest();
   const auto get_probe_count = [&](uint32_t list_count) {
