@@ -28,8 +28,10 @@ function(sivf_add_module name)
     target_link_libraries(${name}_test PRIVATE sivf_${name}
       ${argument_TEST_DEPENDS} GTest::gmock GTest::gtest_main rapidcheck)
     target_precompile_headers(${name}_test REUSE_FROM test_headers)
+    # Only a hang should reach these. A simulation takes up to 450 s under ASan.
     gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST
-                         PROPERTIES TIMEOUT 900 LABELS ${name})
+                         DISCOVERY_TIMEOUT 300
+                         PROPERTIES TIMEOUT 2400 LABELS ${name})
   endif()
 
   foreach(source IN LISTS benchmark_sources)
