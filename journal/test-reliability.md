@@ -35,7 +35,39 @@ known difference from the passing run, and the stages now run one after another.
 ## With the new index
 
 - The balancer of workers moved a segment while `test_compatibility.py` compared its holders. That move is intended, so the test now counts them.
-- `test_keeps_promises_in_searches_with_a_seed_round` once saw no seed round for 15 s under TSan, beside a paused node. Ten further runs of that fault had one. The cause is unknown;
-  the failure now prints the layout, since a seed round needs four holders.
-- An etcd member once exited during `test_rebuilds_segments_and_log_replica_of_lost_nodes`, on an overloaded machine. Its log was not kept, and two further runs passed. The cause is unknown;
-  such a failure now prints the end of the log.
+- Elsewhere the balancer needs two collections and a difference of 1 MiB. In our runs it moved a segment only in `test_large_models.py`, which compares no holders.
+- An import now creates shards, so `test_moves_no_data_after_short_pause_or_restart` has them in both of its cases. No black-box test checks that for a collection without shards.
+
+### A fault without a seed round
+
+`test_keeps_promises_in_searches_with_a_seed_round` once saw no seed round for 15 s. We suspected the balancer or the holder cover, and both guesses were wrong. Logging the layout at each search showed two causes:
+
+- While three of six nodes are paused, flushes and merges write only to the others, and the load soon replaces all rows. A seed round needs four holders.
+  Repeating that fault for 4.5 and 8 s failed in three of three runs, each with three holders.
+- In one of 12 runs under TSan, the collection had no shards after the test's full compaction, and the first seed round took 10 s. By our reading, rows that were in the tail and not yet
+  marked in a segment counted twice. From 10,000 rows, 32 lists are too few for the shards of six workers, and the collection has 9,984.
+
+The compaction is gone, since the import makes the shards. A fault whose layout permitted no seed round is injected again, so each still has to show one. With a suitable layout, 15 s without one fail as before.
+
+### One timeout for seven jobs
+
+After the faults, a test waited 120 s for each kind of job, in another order than the load's cycle, so one wait could span the whole cycle. Logging each wait's duration showed 101 s under TSan, and minutes later
+three tests of a whole run failed there, at a load average near 200 on 32 cores. A job took 20 to 35 s, most of it for its calibration.
+
+| Option | Longest wait |
+|---|---|
+| As before | Seven jobs |
+| Accept the kinds in any order | Four jobs; 86 s were measured |
+| **Request the five distinct jobs next, in the order of the waits** | Two jobs after the running one |
+
+### An etcd member that exited
+
+That happened once in `test_rebuilds_segments_and_log_replica_of_lost_nodes`, and its log is lost. The test neither stops nor removes a member, so a lost port or a removal cannot explain it.
+**The cause is not established**, but we found one way for it to happen. With a `pid_max` of 32,768, a busy machine reuses process IDs within minutes, and the harness killed a replaced node by its ID
+after that node could have exited. That could hit a process of a concurrent test. The harness now also compares the start time.
+
+### Smaller finds
+
+- `ConnectToAnyEndpointTest` used the source port of a connection as a port that refuses. 3 of 60,000 connections to such a port succeeded by connecting to themselves, and none to a port from `bind`.
+- Simulations that take 450 s under ASan took 750 of their 900 s on the loaded machine. The limit is now 2,400 s.
+- Pausing the programs of `api`, `base`, `bench`, `client` and `rpc` for 0.3 or 1 s at random failed no test in five runs each.
