@@ -469,6 +469,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [log-entries-exceed-budget](bug-log-entries-exceed-budget.md),
 [log-placed-on-removed-nodes](bug-log-placed-on-removed-nodes.md),
 [log-shrinks-after-refusal](bug-log-shrinks-after-refusal.md),
+[many-coordinators-overload-workers](bug-many-coordinators-overload-workers.md),
 [many-elections-never-finish](bug-many-elections-never-finish.md),
 [moved-log-restarts-empty](bug-moved-log-restarts-empty.md),
 [node-without-log-stalls-jobs](bug-node-without-log-stalls-jobs.md),

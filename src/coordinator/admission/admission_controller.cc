@@ -6,12 +6,17 @@
 #include <utility>
 
 #include "coordinator/admission/search_cost.h"
+#include "coordinator/fanout/scan_cost.h"
 
 namespace sivf {
 namespace {
 
 // A stall and its backlog make a few intervals late; overload makes all.
 constexpr int kMinLateIntervalCount = 4;
+
+// A request is overdue at this multiple of the target latency. By default, that
+// is about half of its timeout.
+constexpr int kOverdueLatencyFactor = 8;
 
 // Factors per interval.
 constexpr double kPeakThroughputDecay = 0.98;
@@ -36,15 +41,20 @@ bool AdmissionController::TryAdmit(CollectionId collection_id,
 
 void AdmissionController::Release(CollectionId collection_id,
                                   uint64_t byte_count, Duration latency,
-                                  MonotonicTime now) {
+                                  MonotonicTime now, size_t worker_count) {
   requests_.RemoveUsage(collection_id, 1);
   bytes_.RemoveUsage(collection_id, byte_count);
   ++completed_count_;
+  if (worker_count > kMaxFewWorkerCount &&
+      latency > kOverdueLatencyFactor * target_latency_) {
+    ++overdue_count_;
+  }
   // A few slow requests must not dominate the mean.
   latency_sum_ += std::min(latency, 2 * target_latency_);
   if (now - interval_start_ < kInterval) return;
   UpdateLimit(now - std::exchange(interval_start_, now));
   completed_count_ = 0;
+  overdue_count_ = 0;
   latency_sum_ = {};
   has_refused_ = false;
 }
@@ -65,7 +75,13 @@ void AdmissionController::UpdateLimit(Duration elapsed) {
   } else if (correction >= 1) {
     limit_ *= has_refused_ ? std::min(correction, kMaxGrowth) : kMaxGrowth;
   }
-  limit_ = std::clamp<double>(limit_, kMinLimit, kMaxLimit);
+  // The requests that need an unavailable segment are overdue without overload,
+  // so only a majority counts.
+  min_limit_ = std::clamp<double>(2 * overdue_count_ > completed_count_
+                                      ? min_limit_ * kMaxReduction
+                                      : min_limit_ / kMaxReduction,
+                                  kMinOverloadLimit, kMinLimit);
+  limit_ = std::clamp<double>(limit_, min_limit_, kMaxLimit);
 }
 
 }  // namespace sivf

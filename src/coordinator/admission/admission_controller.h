@@ -15,8 +15,11 @@ namespace sivf {
 // admitted. Performs no I/O and reads no clock. Not thread-safe.
 class AdmissionController {
  public:
-  // So many concurrent requests are always admitted, however slow they are.
+  // So many concurrent requests are admitted, however slow they are. Many nodes
+  // together can overload the workers with that, so among many workers it falls
+  // to the second value while the latency is far above the target.
   static constexpr size_t kMinLimit = 64;
+  static constexpr size_t kMinOverloadLimit = 4;
   // The limit while latency is below the target. It absorbs bursts.
   static constexpr size_t kMaxLimit = 4096;
   // The limit changes once per interval.
@@ -28,15 +31,16 @@ class AdmissionController {
   // Returns whether a request that holds `byte_count` > 0 bytes may start.
   bool TryAdmit(CollectionId collection_id, uint64_t byte_count);
 
-  // Ends an admitted request.
+  // Ends an admitted request for a collection on `worker_count` workers.
   void Release(CollectionId collection_id, uint64_t byte_count,
-               Duration latency, MonotonicTime now);
+               Duration latency, MonotonicTime now, size_t worker_count);
 
  private:
   void UpdateLimit(Duration elapsed);
 
   const Duration target_latency_;
   double limit_ = kMaxLimit;
+  double min_limit_ = kMinLimit;
   FairQuota requests_;
   FairQuota bytes_;
 
@@ -48,6 +52,7 @@ class AdmissionController {
   // The current interval.
   MonotonicTime interval_start_;
   size_t completed_count_ = 0;
+  size_t overdue_count_ = 0;  // Of those, and only among many workers.
   Duration latency_sum_{};
   bool has_refused_ = false;
 };

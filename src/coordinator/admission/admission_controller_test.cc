@@ -30,7 +30,8 @@ class AdmissionControllerTest : public testing::Test {
       for (size_t i = 0; i < capacity && !arrival_times_.empty(); ++i) {
         const Duration latency = now_ - arrival_times_.front();
         arrival_times_.pop_front();
-        controller_.Release(kCollectionId, 1, latency, now_);
+        controller_.Release(kCollectionId, 1, latency, now_,
+                            /*worker_count=*/1);
         ++counts.answered_count;
         counts.max_latency = std::max(counts.max_latency, latency);
       }
@@ -62,6 +63,24 @@ TEST_F(AdmissionControllerTest, AbsorbsShortStallAfterOverloadHasEnded) {
   OfferLoad(1, 3s);
   EXPECT_EQ(OfferLoad(1, 150ms, /*capacity=*/0).refused_count, 0);
   EXPECT_EQ(OfferLoad(1, 1s).refused_count, 0);
+}
+
+TEST_F(AdmissionControllerTest, LowersItsMinimumOnlyWhileManyWorkersAreLate) {
+  // Returns the limit after 10 s in which all requests had `latency`.
+  const auto measure_limit = [&](Duration latency, size_t worker_count) {
+    for (int interval = 0; interval < 100; ++interval) {
+      now_ += AdmissionController::kInterval;
+      EXPECT_TRUE(controller_.TryAdmit(kCollectionId, 1));
+      controller_.Release(kCollectionId, 1, latency, now_, worker_count);
+    }
+    AdmissionController copy = controller_;
+    size_t limit = 0;
+    while (copy.TryAdmit(kCollectionId, 1)) ++limit;
+    return limit;
+  };
+  EXPECT_EQ(measure_limit(1s, 7), AdmissionController::kMinLimit);
+  EXPECT_EQ(measure_limit(1s, 8), AdmissionController::kMinOverloadLimit);
+  EXPECT_EQ(measure_limit(200ms, 8), AdmissionController::kMinLimit);
 }
 
 TEST_F(AdmissionControllerTest, AdmitsOneRequestBeyondByteLimit) {

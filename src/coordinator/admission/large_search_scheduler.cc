@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "coordinator/admission/admission_controller.h"
+#include "coordinator/fanout/scan_cost.h"
 
 namespace sivf {
 namespace {
@@ -38,7 +39,9 @@ constexpr int kMinRemainingTimeDivisor = 4;
 // refused for its predicted duration.
 constexpr double kAssumedSlowdown = 4;
 // A greater slowdown stems from latency, which fewer searches do not reduce.
+// Each worker's node may also coordinate as many searches as this one.
 constexpr double kMaxCongestionSlowdown = 32;
+constexpr double kMaxCongestionSlowdownPerWorker = 4;
 constexpr Duration kMeasurementLifetime = 10s;
 constexpr double kAveragedSampleCount = 8;
 // Limits the effect of one stall on the average.
@@ -82,7 +85,9 @@ void LargeSearchScheduler::RemoveSearch(SearchId id, bool is_complete,
   size_class.AdvanceTime(now);
   Flow& flow = size_class.flows.at(search.collection_id);
   if (entry.start_time.has_value()) {
-    if (is_complete) size_class.RecordDuration(entry, now);
+    if (is_complete || size_class.IndicatesOverload(entry, now)) {
+      size_class.RecordDuration(entry, now);
+    }
     size_class.running_work -= search.cost.work;
     --size_class.running_count;
     if (--flow.running_count == 0) --size_class.running_flow_count;
@@ -119,6 +124,16 @@ void LargeSearchScheduler::SizeClass::AdvanceTime(MonotonicTime now) {
   if (now - measurement_time > kMeasurementLifetime) slowdown.reset();
 }
 
+// Many nodes together can overload the workers so far that no search completes.
+// Without a measurement, they would continue to.
+bool LargeSearchScheduler::SizeClass::IndicatesOverload(
+    const Entry& entry, MonotonicTime now) const {
+  const Search& search = entry.search;
+  return search.worker_count > kMaxFewWorkerCount &&
+         search.deadline - now < search.timeout / kMinRemainingTimeDivisor &&
+         measurement_time < entry.start_time;
+}
+
 // A search lasts the slowdown times the mean running work during it.
 void LargeSearchScheduler::SizeClass::RecordDuration(const Entry& entry,
                                                      MonotonicTime now) {
@@ -149,7 +164,9 @@ bool LargeSearchScheduler::MayStart(const SizeClass& size_class,
   const Seconds duration =
       (size_class.running_work + search.cost.work) *
       std::min(size_class.slowdown.value_or(kAssumedSlowdown),
-               kMaxCongestionSlowdown);
+               std::max(kMaxCongestionSlowdown,
+                        kMaxCongestionSlowdownPerWorker *
+                            static_cast<double>(search.worker_count)));
   const int latency_factor = size_class.running_count < kPipelinedSearchCount
                                  ? kPipelinedLatencyFactor
                                  : 1;

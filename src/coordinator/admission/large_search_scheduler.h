@@ -30,6 +30,7 @@ class LargeSearchScheduler {
     SearchCost cost;
     Duration timeout{};
     MonotonicTime deadline;
+    size_t worker_count = 1;  // Of its collection.
   };
 
   // The searches of one class that run together take about `target_latency`.
@@ -42,8 +43,8 @@ class LargeSearchScheduler {
   std::optional<MonotonicTime> AddSearch(SearchId id, const Search& search,
                                          MonotonicTime now);
 
-  // Ends a running or waiting search. Only the duration of one that
-  // `is_complete` measures the cluster's speed.
+  // Ends a running or waiting search. The duration of one that `is_complete`
+  // measures the cluster's speed, and that of another only under overload.
   void RemoveSearch(SearchId id, bool is_complete, MonotonicTime now);
 
   // Returns the searches that have started since the last call.
@@ -66,6 +67,9 @@ class LargeSearchScheduler {
   struct SizeClass {
     // Brings `work_integral` up to `now`, and discards an old `slowdown`.
     void AdvanceTime(MonotonicTime now);
+    // Returns whether the incomplete search has run until about its deadline
+    // on many workers, while no other search was measured.
+    bool IndicatesOverload(const Entry& entry, MonotonicTime now) const;
     void RecordDuration(const Entry& entry, MonotonicTime now);
 
     std::map<CollectionId, Flow> flows;  // Without empty ones.

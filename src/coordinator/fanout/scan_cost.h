@@ -8,6 +8,9 @@ namespace sivf {
 
 using Picoseconds = std::chrono::duration<double, std::pico>;
 
+// Up to this many workers, a query asks most of them, and few nodes coordinate.
+inline constexpr size_t kMaxFewWorkerCount = 7;
+
 // Returns the rough CPU time to scan one row. No result depends on it.
 constexpr Picoseconds EstimateRowScanTime(bool is_exact, uint32_t dimension) {
   constexpr Picoseconds kQuantizedComponentTime{12};

@@ -299,9 +299,25 @@ bool SegmentFanout::IsEligible(const NodeId& node_id,
 bool SegmentFanout::TryChargeHedge(const Attempt& attempt, MonotonicTime now) {
   // Only first attempts are charged: later ones have few eligible holders left,
   // and their polling would drain the budget without sending anything.
-  return attempt.parent_index.has_value() ||
-         now - attempt.start_time >= unconditional_hedge_age_ ||
-         (!IsCongested() && tracker_.TryChargeHedge());
+  if (attempt.parent_index.has_value()) return true;
+  if (now - attempt.start_time < unconditional_hedge_age_) {
+    return !IsCongested() && tracker_.TryChargeHedge();
+  }
+  // Under overload every request gets this old, and would be sent twice.
+  return !AreOtherHoldersBacklogged(attempt) || tracker_.TryChargeHedge();
+}
+
+bool SegmentFanout::AreOtherHoldersBacklogged(const Attempt& attempt) const {
+  return std::ranges::any_of(
+      attempt.unretried_targets, [&](const ReadTarget& target) {
+        const std::vector<NodeId>& node_ids = target.group->node_ids;
+        return node_ids.size() > 1 &&
+               std::ranges::all_of(node_ids, [&](const NodeId& node_id) {
+                 return node_id == attempt.node_id ||
+                        tracker_.IsBacklogged(node_id,
+                                              unconditional_hedge_age_);
+               });
+      });
 }
 
 // When the network or this node stalls, hedges only add to the backlog.

@@ -149,13 +149,17 @@ class SegmentFanout {
   // Returns whether an outstanding attempt may be hedged now.
   bool TryChargeHedge(const Attempt& attempt, MonotonicTime now);
 
+  // Returns whether a target of `attempt` has no other holder that could answer
+  // in time.
+  bool AreOtherHoldersBacklogged(const Attempt& attempt) const;
+
   // Returns whether too many attempts are outstanding to call one a straggler.
   bool IsCongested() const;
 
   bool IsAncestor(size_t ancestor_index, size_t attempt_index) const;
 
   // An attempt this old is hedged whatever the budget, so that an unresponsive
-  // worker never causes a refusal.
+  // worker causes no refusal, unless the other holders are as slow.
   const Duration unconditional_hedge_age_;
   WorkerTracker& tracker_;
   std::vector<Attempt> attempts_;

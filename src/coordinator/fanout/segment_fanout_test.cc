@@ -181,6 +181,25 @@ TEST_F(SegmentFanoutTest, HedgesBeforeDeadlineWithoutBudget) {
   EXPECT_EQ(GetAskedNodes(fanout), "ab");
 }
 
+TEST_F(SegmentFanoutTest, HedgesWithoutBudgetOnlyToAHolderWithoutABacklog) {
+  for (const char letter : std::string("cdefgh")) {
+    tracker_.RecordRequest({letter}, 1ms, kStart);
+  }
+  for (int i = 0; i < 3; ++i) tracker_.RecordRequest("b", 1ms, kStart);
+  tracker_.RecordResponse("b", 1ms, 300ms, kStart);
+  while (tracker_.TryChargeHedge()) {
+  }
+  // Worker a is the eighth.
+  tracker_.RecordRequest("a", 1us, kStart);
+  SegmentFanout fanout = StartFanout({"ab"});
+  fanout.HandleTimeout(kStart + 250ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "a");
+
+  tracker_.RecordResponse("b", 1ms, 10ms, kStart + 300ms);
+  fanout.HandleTimeout(kStart + 300ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "ab");
+}
+
 TEST_F(SegmentFanoutTest, OnlyResponsesToFirstAttemptsEarnHedges) {
   while (tracker_.TryChargeHedge()) {
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "coordinator/fanout/scan_cost.h"
+
 namespace sivf {
 namespace {
 
@@ -25,11 +27,10 @@ constexpr int kToleratedExcessDivisor = 2;
 // slow. Its sample weighs as much as all earlier ones.
 constexpr Duration kExcessLifetime = 2s;
 
-// Among so few busy workers, hedging or avoiding one turns a short slowdown
+// Among few busy workers, hedging or avoiding one turns a short slowdown
 // into an overload of the others. So the excess expires sooner, and a hedge
 // waits for a further multiple of its work. See
 // journal/one-machine-throughput.md.
-constexpr size_t kMaxFewWorkerCount = 7;
 constexpr Duration kFewWorkersExcessLifetime = 200ms;
 constexpr int kExtraHedgeAgeFactor = 16;
 constexpr Duration kMaxExtraHedgeAge = 40ms;
@@ -53,6 +54,14 @@ WorkerTracker::Cost WorkerTracker::GetCost(const NodeId& node_id,
   return {is_unresponsive, worker.outstanding_work +
                                (excess / kOverheadDivisor) +
                                intolerable_excess};
+}
+
+bool WorkerTracker::IsBacklogged(const NodeId& node_id,
+                                 Duration min_overhead) const {
+  const auto found = workers_.find(node_id);
+  return !HasFewWorkers() && found != workers_.end() &&
+         found->second.outstanding_work > Duration::zero() &&
+         found->second.last_overhead >= min_overhead;
 }
 
 void WorkerTracker::RecordRequest(const NodeId& node_id, Duration work,
@@ -82,6 +91,7 @@ void WorkerTracker::RecordResponse(const NodeId& node_id, Duration work,
       (now - std::exchange(worker.last_response_time, now) < GetExcessLifetime()
            ? kWorkerSampleCount
            : 2);
+  worker.last_overhead = latency - work;
   worker.last_activity_time = now;
   worker.penalty_end_time = MonotonicTime::min();
 }

@@ -38,6 +38,10 @@ class WorkerTracker {
 
   Cost GetCost(const NodeId& node_id, MonotonicTime now) const;
 
+  // Returns whether a request to the worker is outstanding, and its last
+  // response had at least `min_overhead`. Always false among few workers.
+  bool IsBacklogged(const NodeId& node_id, Duration min_overhead) const;
+
   // Each RecordRequest is followed by one RecordResponse or RecordFailure with
   // the same positive `work`.
   void RecordRequest(const NodeId& node_id, Duration work, MonotonicTime now);
@@ -62,6 +66,7 @@ class WorkerTracker {
     Duration outstanding_work{};
     // How much its overhead exceeds that of all workers; may be negative.
     Duration excess_overhead{};
+    Duration last_overhead{};
     // The last response, or the request that ended an idle period.
     MonotonicTime last_activity_time;
     MonotonicTime last_response_time;

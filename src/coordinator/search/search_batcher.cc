@@ -4,6 +4,7 @@
 
 #include "attributes/schema.h"
 #include "coordinator/fanout/query_chunks.h"
+#include "coordinator/fanout/scan_cost.h"
 #include "coordinator/search/query_routing.h"
 #include "metadata/manifest.h"
 
@@ -22,9 +23,6 @@ constexpr size_t kFullBatchQueryCount = 512;
 // A batch costs one or two messages per worker. Waiting this long per worker
 // keeps their share of a busy node's time roughly constant.
 constexpr Duration kDelayPerWorker = 750us;
-
-// Up to this many workers, a query asks most of them.
-constexpr size_t kMaxFullDelayWorkerCount = 7;
 
 // The end of a timeout is reserved for completing a partial result or a refusal
 // that names the missing segments.
@@ -60,7 +58,7 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
   std::optional<SearchId> large_id;
   if (size_class > 0) {
     large_id = co_await AdmitLargeSearch(
-        {collection_id, cost, options.timeout, deadline});
+        {collection_id, cost, options.timeout, deadline, shape.worker_count});
     if (!large_id.has_value()) co_return MakeOverloadError();
     has_successor = false;  // The successor may have to wait for this search.
   }
@@ -83,15 +81,16 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
   const Promise<Results> promise(context_.loop);
   batch.collection = std::move(collection);
   batch.requests.push_back(
-      {CreateQueryInputs(queries), [this, promise, collection_id, cost,
-                                    large_id, arrival_time](Results results) {
+      {CreateQueryInputs(queries),
+       [this, promise, collection_id, cost, large_id, arrival_time,
+        worker_count = shape.worker_count](Results results) {
          const MonotonicTime now = context_.loop.GetTime();
          if (large_id.has_value()) {
            RemoveLargeSearch(*large_id, AreComplete(results));
          } else {
            small_searches_.Release(collection_id,
                                    cost.byte_count + cost.attribute_byte_count,
-                                   now - arrival_time, now);
+                                   now - arrival_time, now, worker_count);
          }
          promise.Resolve(std::move(results));
        }});
@@ -205,7 +204,7 @@ Duration SearchBatcher::GetBatchDelay(const Queue& queue,
                kDelayPerWorker * static_cast<Duration::rep>(worker_count + 1));
   if (is_ready) return delay / kBurstDelayDivisor;
   // Queries that ask most workers share messages in a batch of any size.
-  if (worker_count <= kMaxFullDelayWorkerCount ||
+  if (worker_count <= kMaxFewWorkerCount ||
       snapshot.manifest->shard_map().boundaries().empty() ||
       !options.compiled_filter.empty() || options.force_per_segment_routing) {
     return delay;
