@@ -86,7 +86,6 @@ std::span<const ListId> QuantizedScan::CollectLists(
       const char* const codes = segments_.GetSegment(run.segment_index)
                                     .GetCodes()
                                     ->GetListCodes(*run.entry);
-      __builtin_prefetch(codes);
       runs_[lists_.size()] = run;
       lists_.push_back(
           {.codes = codes,
