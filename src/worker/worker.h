@@ -26,6 +26,10 @@ struct WorkerOptions {
   // The estimated bytes that admitted scans read, per query thread: about a
   // second of work, which is the default timeout of a query.
   uint64_t max_queued_scan_bytes_per_thread = uint64_t{4} << 30;
+  // From this size of a collection, a calibration's scans run on the background
+  // threads, since one step of them would occupy a query thread for tens of
+  // milliseconds. See journal/background-scheduling.md.
+  uint64_t min_background_calibration_row_count = 1'000'000;
   // Segments up to this total size are locked in memory, so that no query waits
   // for a row that the kernel evicted. Off by default, because locked memory is
   // lost to other processes; set it on a dedicated machine whose rows fit. See

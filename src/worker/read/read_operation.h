@@ -60,7 +60,7 @@ struct ReadOperation {
   }
 
   const NodeContext& node;
-  bool is_background = false;  // See SearchOptions.
+  bool is_background = false;  // Selects the background executor.
   Snapshot snapshot;
   std::vector<LiveSegment> segments;
   std::atomic<bool> is_expired = false;

@@ -53,6 +53,14 @@ absl::StatusOr<std::vector<LiveSegment>> GetRequestedSegments(
   return segments;
 }
 
+uint64_t CountStoredRows(const proto::Manifest& manifest) {
+  uint64_t row_count = 0;
+  for (const proto::SegmentInfo& segment : manifest.segments()) {
+    row_count += segment.row_count();
+  }
+  return row_count;
+}
+
 using Overlays = std::vector<std::shared_ptr<SegmentOverlay>>;
 
 // Returns one overlay or null per segment, or nothing if no edit affects the
@@ -124,6 +132,8 @@ Task<absl::StatusOr<proto::Rows>> FindLiveRows(
 SegmentReader::SegmentReader(const NodeContext& node,
                              const WorkerOptions& options)
     : node_(node),
+      min_background_calibration_row_count_(
+          options.min_background_calibration_row_count),
       buffer_bytes_(node.loop, kMaxBufferBytes),
       scan_bytes_(node.loop, options.max_queued_scan_bytes_per_thread *
                                  node.query_executor.GetConcurrency()) {}
@@ -135,13 +145,17 @@ Task<absl::StatusOr<proto::ReadSegmentsResponse>> SegmentReader::ReadSegments(
       const Semaphore::Permit request_permit,
       Reserve(buffer_bytes_, request.ByteSizeLong() + kRequestOverheadBytes,
               "read buffers"));
-  ReadOperation read{node_, request.scan().is_background()};
+  ReadOperation read{node_};
   SIVF_CO_ASSIGN_OR_RETURN(read.snapshot,
                            co_await context.collection->GetSnapshotAt(
                                request.snapshot_index(), deadline));
   SIVF_CO_ASSIGN_OR_RETURN(
       read.segments,
       GetRequestedSegments(context.cache, *read.snapshot.manifest, request));
+  read.is_background = request.scan().is_background() ||
+                       (request.scan().is_calibration() &&
+                        CountStoredRows(*read.snapshot.manifest) >=
+                            min_background_calibration_row_count_);
 
   read.is_expired = node_.loop.GetTime() >= deadline;
   const EventLoop::TimerId timer_id =

@@ -35,6 +35,7 @@ class SegmentReader {
                                             std::string_view purpose) const;
 
   const NodeContext& node_;
+  const uint64_t min_background_calibration_row_count_;
   Semaphore buffer_bytes_;
   Semaphore scan_bytes_;
 };

@@ -184,6 +184,28 @@ TEST_F(SegmentReaderTest, AnswersSmallScanWhileLargeScanRuns) {
   EXPECT_TRUE(cluster_.RunUntil([&] { return is_large_finished; }, kTimeout));
 }
 
+TEST_F(SegmentReaderTest, CalibratesOnlyLargeCollectionsInTheBackground) {
+  options_.min_background_calibration_row_count = 2000;
+  UpsertRows(0, 1999);
+  FlushTail(/*max_segment_rows=*/400);
+  RestartAndWaitUntilReady(kReplica);
+  const auto uses_query_threads = [&](bool is_calibration) {
+    auto request = MakeScan(GenerateRows(0, 1), 3, /*is_exact=*/false);
+    request.mutable_scan()->set_is_calibration(is_calibration);
+    const DurationRange previous_delay =
+        std::exchange(cluster_.GetExecutorDelays().query, {1s, 1s});
+    const MonotonicTime start_time = cluster_.GetTime();
+    EXPECT_OK(Call(kReplica, kReadSegments, request));
+    cluster_.GetExecutorDelays().query = previous_delay;
+    return cluster_.GetTime() - start_time >= 1s;
+  };
+  EXPECT_TRUE(uses_query_threads(/*is_calibration=*/true));
+  UpsertRows(1999, 1);
+  FlushTail(/*max_segment_rows=*/400);
+  EXPECT_FALSE(uses_query_threads(/*is_calibration=*/true));
+  EXPECT_TRUE(uses_query_threads(/*is_calibration=*/false));
+}
+
 TEST_F(SegmentReaderTest, RefusesExcessScansAndDropsExpiredOnes) {
   options_.max_queued_scan_bytes_per_thread = 1 << 20;
   StoreManyRows();
