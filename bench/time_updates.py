@@ -35,11 +35,16 @@ def send_feed(endpoints: list[str], row_count: int, rate: int, duration_s: float
     with sivf.Client(endpoints) as client:
         products = client.get_collection("products")
         start, sent_count = time.monotonic(), 0
+        durations_ms = []
         while (elapsed_s := time.monotonic() - start) < duration_s:
             time.sleep(max(0, sent_count / rate - elapsed_s))
+            request_start = time.monotonic()
             update_prices(products, row_count, FEED_BATCH_ROWS)
+            durations_ms.append(1000 * (time.monotonic() - request_start))
             sent_count += FEED_BATCH_ROWS
         print(f"feed: {sent_count / elapsed_s:.0f} price changes per second")
+        median, p99 = np.percentile(durations_ms, [50, 99])
+        print(f"feed: median {median:.1f} ms, p99 {p99:.1f} ms per request")
 
 
 def time_searches(title: str, products: sivf.Collection, duration_s: float) -> None:

@@ -53,6 +53,31 @@ The feed reached 10,005 to 10,016 changes per second in every run, in requests o
 | Update by filter of all rows | 2.3 | 28, 3.5, 1.7 |
 | The slowest filtered count after that | 7.9 | 463, 368, 492 |
 
+### Filters on an updated attribute
+
+Beside the feed, a search with a price filter was the call that lost the most. A profile showed half of the nodes' time in `RowMatcher::EvaluateWords`: each updated row
+of a probed list cost three dependent cache misses. The matcher now finds the records of up to 1,024 rows before it reads one. It also skips the rows that fail a conjunct
+which no update names, since the columns decide those. The first filter below gains only from the former.
+
+The nodes' CPU time per search in ms, on 1M × 16 rows with 200,000 unfolded price changes, alternately:
+
+| Filter | Before | After |
+|---|---|---|
+| `price` < 20 (2.6 before the updates) | 12.3, 15.6, 12.2 | 7.1, 6.1, 6.9 |
+| That and a tenth of the sellers | 88, 102, 101 | 14.3, 12.6, 12.1 |
+| None | 0.9, 1.3, 0.9 | 1.5, 1.4, 1.0 |
+
+`bench/time_updates.py` then ran with the nodes, etcd and both clients on only 2 cores, which they shared with builds, at a load average of 180 to 230. The feed reached 9,970 to 10,020 changes per second.
+
+| Median; p99, in ms | 10,000 rows | 1M rows, three runs | 1M rows before the change, one run |
+|---|---|---|---|
+| Search without a filter, beside the feed | 2.2; 11 | 4.2, 5.5, 3.7; 39, 62, 34 | 4.7; 39 |
+| Search with a price filter, idle | 1.8; 10 | 3.7, 3.9, 4.2; 27, 35, 35 | 5.4; 30 |
+| The same beside the feed | 3.3; 15 | 18, 25, 13; 97, 135, 83 | 22; 125 |
+| A request of the feed | 15; 38 | 28, 35, 21; 93, 141, 91 | Not measured |
+
+The gain is within the noise of these runs. At 1M rows they miss the goals of 80 ms for the filtered search and 50 ms for a write. No idle machine, and no other dimension, was measured.
+
 ## Tests and a wrong guess
 
 `EditSimulationTest` passed seeds 0 to 799. Three defects were tried against it: reading segments at the latest index, the same for the tail, and an early search across a delete by filter. Each failed it within 30 seeds.
@@ -60,8 +85,14 @@ The feed reached 10,005 to 10,016 changes per second in every run, in requests o
 Its first model was wrong, and failed within ten seeds in every shard. When a delete matched only the imported row of an ID, it kept the stored row.
 The import ranks before the delete, so it has replaced that row, and the ID is absent.
 
+`tests/faults/test_catalog_faults.py` runs these writes on real processes, beside jobs, while the leader is paused, the controller killed, the leader's disk wiped and all nodes restarted.
+With one writer the states are known, so its check needs no clock. It failed, as it must, when its replays of old writes were sent without their sessions.
+
 ## Open
 
-- An import's edits are not spilled to files, so 200 s of a feed of 10,000 changes per second fail it.
+- An import's edits are not spilled to files, so 200 s of a feed of 10,000 changes per second fail it. A higher limit would only cost memory on every node, and merging the patches of an ID does not help a uniform feed.
+  A spill was designed but not built, since it changes every publication. The edits would join the record's files, and a worker would fold them into the imported segments, which then state their own `edit_index`.
+  That needs a second set of bitmaps, because a row that a delete by filter has matched must still replace the stored row, and several passes, because an overlay keeps every version.
+- A retry of an applied write returns its own log index, since a session stores only ranges of sequence numbers. For a write by filter, that is later than the index at which the rows matched.
 - A fold rewrites the attributes of every segment with an update, at least once per 16 MB of updates. At billions of rows with uniform updates, that is too often.
 - A worker keeps a segment's original columns beside the folded ones and their encoding, until a merge. Overlays are outside the memory budget: an update by filter takes about 80 bytes plus a record per match until its fold.

@@ -27,6 +27,8 @@ A collection with a `list_count` is exempt, since its model would never be retra
 The goal was a tenth of a core for 1,000 idle collections, or 100 µs per collection and second. They use 2.95 cores: 0.94, 0.55 and
 0.50 on the nodes, and 0.97 in etcd, which uses 0.2 with ten collections.
 
+In release 0.4.0, 200 idle collections used 0.86 cores and a single one 0.13, in one run of 20 s each on 2 cores. That is 3.7 ms per collection and second, so nothing has improved.
+
 The first guess was the controller's activities, which poll every 250 ms. But one node runs all of them, and also led every log, and it
 exceeds the others by only 0.4 cores. Waking them on events can therefore gain at most an eighth. The rest is periodic work per log:
 

@@ -34,6 +34,17 @@ snapshot of its result. A search by ID needs its snapshot before its vector, so 
 | `group_by`, five rows per group | 1.3 ms | 3.9 ms | 2.3 ms |
 | After hit 100 | 2.2 ms | 4.9 ms | 6.3 ms |
 
+A later run on 2 cores, at a load average of 100 to 150, found no call whose time grows faster than its work:
+
+| Median, ms | 10,000 x 16 | 4M x 16 |
+|---|---|---|
+| Search: plain; by ID; `group_by`; after hit 100 | 1.2; 1.4; 1.7; 2.9 | 2.4; 3.4; 5.5; 7.3 |
+| Count: a rare tag; a common tag | 0.8; 0.8 | 1.6; 9.5 |
+| Scan: 100 rows; 10,000 with vectors | 2.1; 84 | 3.4; 130 |
+| Export, once | 153 | 81,000 |
+
+An export is bound by the Python client, which took 11 µs of CPU time per row at 16 dimensions and 46 µs at 768; the nodes took 4 and 29.
+
 Decoding a plain search of 768 base64 components took 5.7, 6.4 and 5.8 us before, and 5.4, 5.9 and 5.3 us
 after (`api_benchmark`, alternately). At 128 components it took 2.2, 2.7 and 2.6 us, and 3.2, 3.4 and 2.7 us.
 
