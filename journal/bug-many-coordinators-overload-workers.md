@@ -17,3 +17,13 @@ Coordinators sent 1.6 hedges per first request, although the budget allows one i
 
 **Tests.** In `SharedWorkersTest`, 40 nodes get five times the capacity of their workers, in virtual time. Before, no small or large search was answered. Now over 99% of the capacity is.
 Raising the cap alone changed nothing there. `HedgesWithoutBudgetOnlyToAHolderWithoutABacklog` covers the hedges.
+
+**With processes.** Ten coordinators, ten workers and the load generator shared four cores of a loaded machine, with 300,000 × 768 rows and 2,500 offered queries/s for 12 s.
+The programs alternated three times on the same data. The later one also had the [proportional batch delay](large-fan-out.md#the-batch-delay) and unrelated changes, and the three fixes were not measured apart.
+
+| | Answered per second | Timeouts | Hedges per first request |
+|---|---|---|---|
+| `de4d7017` | 659, 675, 455 | 594, 398, 817 | 1.7 to 2.4 |
+| With the fix | 1,604, 1,367, 1,492 | 5, 46, 9 | 0.43 to 0.48 |
+
+The median of all searches, refused ones included, was still 410 to 620 ms. Hedges stay above one in twenty, since one becomes a message per other holder, and a late one is still free where that holder answers in time.

@@ -63,10 +63,14 @@ the full delay, because their queries ask most workers.
 
 The waits include 1.4 ms in the client. The price is more messages, and a read index for each further batch.
 
+With ten coordinators and ten workers as processes on four loaded cores, at 150 queries/s, the wait's p99 was 2.7, 9.2 and 9.7 ms against 7.5, 19.4 and 16.2, in alternating runs.
+The searches' own p99 followed the machine's other load.
+
 A constant delay of 4 ms for more than 64 workers was built first. It would have left the wait on 40 machines, where it was a third of the p99 at 4,000 queries/s.
 
 ## Not changed
 
 At 11,500 queries/s the model's workers are 72% busy, and some saturate. In single runs, no other weight of a worker's latency or of a further worker gave a clear gain.
+Fewer or later hedges lowered the p99 from 517 ms to 200 to 280 there, still far above 80; [overload](bug-many-coordinators-overload-workers.md) has its own fix.
 
 A float16 query would save 1,536 bytes per request, or by the tunnel's figures 6 µs of 116. The read index already overlaps the round.
