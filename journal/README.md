@@ -77,9 +77,9 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Merge policy](merge-policy.md): bounding both segments and rewrites.
 - [Retraining, resharding and full compaction in steps](rewrite-steps.md): bounded disk space and resumable jobs.
 - [Latency spikes from maintenance](maintenance-spikes.md): pacing flushes and merges.
-- [How background threads yield a core](background-scheduling.md): CPU policies that were measured and rejected.
+- [How background threads yield a core](background-scheduling.md): rejected CPU policies, calibrations, and pauses while searches need the cores.
 - [Which work a query thread takes first](priority-steps.md): a second queue for short steps, and where the cores go at the limit.
-- [The sustained rate on one machine](main-job-rates.md): every alternating run against `b5c54c8`.
+- [The sustained rate on one machine](main-job-rates.md): where the time goes, a timeline, and every alternating run against `b5c54c8`.
 - [Jobs that stall](job-stalls.md): causes of slow jobs after faults.
 - [Import straight into the serving layout](direct-import.md): parts, runs and shards.
 - [Publishing an import](import-publication.md): an atomic upsert of billions of IDs.

@@ -5,6 +5,8 @@
 #include <latch>
 #include <memory>
 
+#include "base/thread_pool.h"
+
 namespace sivf {
 namespace {
 
@@ -18,6 +20,7 @@ struct Iterations {
     for (size_t index = next++; index < count; index = next++) {
       body(index);
       finished.count_down();
+      ThreadPool::YieldCore();
     }
   }
 

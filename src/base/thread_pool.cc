@@ -10,14 +10,35 @@
 #include <system_error>
 #include <utility>
 
+#include "base/resource_limits.h"
+
 namespace sivf {
 namespace {
+
+using Clock = std::chrono::steady_clock;
 
 thread_local ThreadPool* current_pool = nullptr;
 
 // So that priority closures cannot starve the others, at most this many start
 // in a row while another waits.
 constexpr size_t kMaxOvertakeCount = 4;
+
+// Of YieldCore.
+constexpr auto kMinYieldInterval = std::chrono::milliseconds(1);
+constexpr auto kPollInterval = std::chrono::milliseconds(2);
+constexpr auto kMaxPauseDuration = std::chrono::milliseconds(250);
+
+// The affinity and the quota may change, but reading them opens files.
+size_t GetRecentCoreCount() {
+  constexpr auto kMaxAge = std::chrono::seconds(1);
+  thread_local size_t core_count = 0;
+  thread_local Clock::time_point expiration_time;
+  if (const auto now = Clock::now(); now >= expiration_time) {
+    core_count = GetAvailableCoreCount();
+    expiration_time = now + kMaxAge;
+  }
+  return core_count;
+}
 
 void LowerThreadPriority(int niceness) {
   // A batch thread does not preempt the thread that wakes it.
@@ -54,8 +75,12 @@ ThreadPool::BlockingScope::~BlockingScope() {
   ++current_pool->running_count_;
 }
 
-ThreadPool::ThreadPool(std::string name, size_t thread_count, int niceness)
-    : name_(std::move(name)), thread_count_(thread_count), niceness_(niceness) {
+ThreadPool::ThreadPool(std::string name, size_t thread_count, int niceness,
+                       const ThreadPool* foreground_pool)
+    : name_(std::move(name)),
+      thread_count_(thread_count),
+      niceness_(niceness),
+      foreground_pool_(foreground_pool) {
   const std::lock_guard lock(mutex_);
   for (size_t i = 0; i < thread_count; ++i) StartThread();
 }
@@ -83,6 +108,39 @@ std::chrono::nanoseconds ThreadPool::GetThreadCpuTime() const {
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) +
          std::chrono::nanoseconds(time.tv_nsec);
+}
+
+bool ThreadPool::YieldCore() {
+  thread_local Clock::time_point next_yield_time;
+  thread_local std::chrono::nanoseconds previous_cpu_time{};
+  if (current_pool == nullptr || current_pool->foreground_pool_ == nullptr) {
+    return false;
+  }
+  ThreadPool& pool = *current_pool;
+  const Clock::time_point start_time = Clock::now();
+  if (start_time < next_yield_time) return false;
+  const Clock::time_point end_time =
+      start_time +
+      std::min<Clock::duration>(
+          kMaxPauseDuration,
+          kMaxPauseFactor * (pool.GetThreadCpuTime() - previous_cpu_time));
+  bool has_paused = false;
+  Clock::time_point now = start_time;
+  ++pool.paused_count_;
+  for (; now < end_time && pool.AreCoresOccupied(); now = Clock::now()) {
+    std::this_thread::sleep_until(std::min(now + kPollInterval, end_time));
+    has_paused = true;
+  }
+  --pool.paused_count_;
+  previous_cpu_time = pool.GetThreadCpuTime();
+  next_yield_time = now + kMinYieldInterval;
+  return has_paused;
+}
+
+bool ThreadPool::AreCoresOccupied() const {
+  const size_t foreground_count = foreground_pool_->running_count_;
+  return foreground_count > 0 && foreground_count + running_count_ >=
+                                     GetRecentCoreCount() + paused_count_;
 }
 
 void ThreadPool::Submit(Closure closure) {
@@ -118,6 +176,7 @@ void ThreadPool::RunClosures() {
     Closure closure = TakeClosure();
     ++running_count_;
     lock.unlock();
+    YieldCore();
     closure();
     closure = nullptr;  // Its destructor may call Submit.
     lock.lock();

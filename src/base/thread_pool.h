@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -28,12 +29,26 @@ class ThreadPool final : public Executor {
   // Bounds the threads, including the spare ones, per unit of concurrency.
   static constexpr size_t kMaxThreadFactor = 4;
 
+  // YieldCore pauses for at most this multiple of the CPU time that the thread
+  // has used since its previous opportunity to pause, so no closure starves.
+  static constexpr int kMaxPauseFactor = 8;
+
   // `name` appears in profilers. Unless `niceness` is 0, the threads run as
-  // batch threads with that Unix nice value.
-  ThreadPool(std::string name, size_t thread_count, int niceness = 0);
+  // batch threads with that Unix nice value. They yield their cores to
+  // `foreground_pool`, which must be null or outlive this pool.
+  ThreadPool(std::string name, size_t thread_count, int niceness = 0,
+             const ThreadPool* foreground_pool = nullptr);
 
   // Runs the queued closures, then joins the threads.
   ~ThreadPool() override;
+
+  // If the calling thread's pool has a foreground pool, pauses while that one
+  // runs a closure and the other closures of both occupy all available cores.
+  // Returns whether it paused. A pool calls it before each closure, and a long
+  // closure should call it every few milliseconds. A niceness does not suffice:
+  // Linux queues two foreground threads on one core while a background thread
+  // has another to itself. See journal/background-scheduling.md.
+  static bool YieldCore();
 
   void Submit(Closure closure) override;
   Executor& GetPriorityExecutor() override { return priority_executor_; }
@@ -63,10 +78,13 @@ class ThreadPool final : public Executor {
   Closure TakeClosure();
   void StartThread();
   void RunClosures();
+  // Requires `foreground_pool_`, and that the caller counts as paused.
+  bool AreCoresOccupied() const;
 
   const std::string name_;
   const size_t thread_count_;
   const int niceness_;
+  const ThreadPool* const foreground_pool_;
   std::mutex mutex_;
   std::condition_variable queue_changed_;
   std::deque<Closure> queue_;
@@ -74,8 +92,10 @@ class ThreadPool final : public Executor {
   size_t overtake_count_ = 0;  // Since the last closure of `queue_` started.
   PriorityExecutor priority_executor_{*this};
   // These count the started closures outside and inside a BlockingScope.
-  size_t running_count_ = 0;
+  // Only YieldCore reads the first without `mutex_`.
+  std::atomic<size_t> running_count_ = 0;
   size_t blocked_count_ = 0;
+  std::atomic<size_t> paused_count_ = 0;  // The running ones in YieldCore.
   bool is_stopping_ = false;
   std::vector<std::jthread> threads_;
 };

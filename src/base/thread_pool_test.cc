@@ -1,9 +1,14 @@
 #include "base/thread_pool.h"
 
 #include <atomic>
+#include <chrono>
+#include <functional>
+#include <future>
 #include <latch>
+#include <memory>
 #include <thread>
 
+#include "base/resource_limits.h"
 #include "base/test_support.h"
 
 namespace sivf {
@@ -58,6 +63,75 @@ TEST(ThreadPoolTest, SpareThreadsAddNoConcurrencyWhileNoClosureIsBlocked) {
     }
   }
   EXPECT_EQ(serial_count, kClosureCount);
+}
+
+class YieldCoreTest : public testing::Test {
+ protected:
+  static constexpr std::chrono::milliseconds kWorkTime{10};
+
+  ~YieldCoreTest() override { release_.count_down(); }
+
+  // Starts `count` foreground closures, which run until the test ends.
+  void OccupyCores(size_t count) {
+    const auto started = std::make_shared<std::latch>(count);
+    for (size_t i = 0; i < count; ++i) {
+      foreground_.Submit([this, started] {
+        started->count_down();
+        release_.wait();
+      });
+    }
+    started->wait();
+  }
+
+  // Runs `yield` on `pool` after kWorkTime of CPU time. Returns its duration,
+  // or 0 if it returns false.
+  static std::chrono::nanoseconds MeasurePause(
+      ThreadPool& pool,
+      const std::function<bool()>& yield = ThreadPool::YieldCore) {
+    std::packaged_task<std::chrono::nanoseconds()> task([&] {
+      const auto end_cpu_time = pool.GetThreadCpuTime() + kWorkTime;
+      while (pool.GetThreadCpuTime() < end_cpu_time) {
+      }
+      const auto start_time = std::chrono::steady_clock::now();
+      return yield() ? std::chrono::steady_clock::now() - start_time
+                     : std::chrono::nanoseconds::zero();
+    });
+    auto duration = task.get_future();
+    pool.Submit(std::move(task));
+    return duration.get();
+  }
+
+  const size_t core_count_ = GetAvailableCoreCount();
+  std::latch release_{1};
+  ThreadPool foreground_{"foreground", core_count_};
+  ThreadPool background_{"background", 1, /*niceness=*/0, &foreground_};
+};
+
+TEST_F(YieldCoreTest, PausesInProportionToCpuTimeWhileAllCoresAreOccupied) {
+  OccupyCores(core_count_);
+  EXPECT_GE(MeasurePause(background_), ThreadPool::kMaxPauseFactor * kWorkTime);
+}
+
+TEST_F(YieldCoreTest, ContinuesWhileOneCoreIsFree) {
+  OccupyCores(core_count_ - 1);
+  EXPECT_EQ(MeasurePause(background_).count(), 0);
+}
+
+TEST_F(YieldCoreTest, ContinuesWithoutForegroundPool) {
+  OccupyCores(core_count_);
+  ThreadPool pool("other", 1);
+  EXPECT_EQ(MeasurePause(pool).count(), 0);
+  EXPECT_FALSE(ThreadPool::YieldCore());
+}
+
+TEST_F(YieldCoreTest, ParallelForYieldsAfterAnIteration) {
+  OccupyCores(core_count_);
+  EXPECT_GE(MeasurePause(background_,
+                         [&] {
+                           ParallelFor(background_, 1, [](size_t) {});
+                           return true;
+                         }),
+            ThreadPool::kMaxPauseFactor * kWorkTime);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include <limits>
 #include <utility>
 
+#include "base/thread_pool.h"
 #include "codec/block_operations.h"
 #include "codec/bound_widths.h"
 #include "codec/code_factors.h"
@@ -22,6 +23,8 @@ constexpr size_t kSpareCount = 64;
 constexpr size_t kPrefetchRecordCount = 16;
 constexpr size_t kLineWordCount = kCacheLineByteCount / sizeof(uint32_t);
 constexpr size_t kPrefetchCenterCount = 4;
+// A wide scan refines several 100,000 rows at once. This many take under 1 ms.
+constexpr size_t kRowsPerYield = 4096;
 
 // The first round of Advance expands this many local lists, and this many fine
 // lists more than its rank. Each further round expands 4 times as many.
@@ -400,6 +403,7 @@ bool CodeScan::ExpandFineLists(float limit, size_t max_count) {
 }
 
 void CodeScan::ScanRowBlocks() {
+  ThreadPool::YieldCore();
   const size_t begin = rows_.scanned_count;
   const size_t end = rows_.block_count;
   ReserveElements(rows_.bounds, rows_.GetSlotCount());
@@ -489,6 +493,7 @@ void CodeScan::RefineRows(size_t first_block, float limit) {
   }
   const size_t word_count = query_->codec_->GetSizes().refinement_word_count;
   for (size_t i = 0; i < count; ++i) {
+    if (i % kRowsPerYield == 0) ThreadPool::YieldCore();
     const uint32_t slot = row_slots_[i];
     const Block& block = rows_.blocks[slot / kBlockCodeCount];
     const uint32_t* const record =
@@ -518,6 +523,7 @@ void CodeScan::ApplyRefinements(size_t first) {
     constexpr size_t kFactorCount = CodeSizes::kRefinementFactorCount;
     const auto refine_rows = [&](auto word_count) SIVF_INLINE_LAMBDA {
       for (size_t i = first; i < refined_count_; i += kBlockCodeCount) {
+        if ((i - first) % kRowsPerYield == 0) ThreadPool::YieldCore();
         for (size_t j = 0; j < kBlockCodeCount; ++j) {
           for (size_t w = 0; w < word_count; w += kLineWordCount) {
             __builtin_prefetch(records_[i + j + kPrefetchRecordCount] + w);

@@ -37,6 +37,10 @@ constexpr int kQueryNiceness = 5;
 // Background work gets about a tenth of a core that a scan also needs.
 constexpr int kBackgroundNiceness = 15;
 
+// On fewer query threads, a single batch of searches would pause all background
+// work. See journal/background-scheduling.md.
+constexpr size_t kMinYieldingThreadCount = 4;
+
 // Disk threads mostly wait, and a log sync must not queue behind file copies.
 constexpr size_t kDiskThreadCount = 16;
 
@@ -181,8 +185,9 @@ absl::Status RunServer(ServerOptions options) {
     };
   }
   ThreadPool query_pool("sivf-query", options.thread_count, kQueryNiceness);
-  ThreadPool background_pool("sivf-background", options.thread_count,
-                             kBackgroundNiceness);
+  ThreadPool background_pool(
+      "sivf-background", options.thread_count, kBackgroundNiceness,
+      options.thread_count >= kMinYieldingThreadCount ? &query_pool : nullptr);
   ThreadPool disk_pool("sivf-disk", kDiskThreadCount);
   const NodeContext context{node_id,      options.data_directory,
                             loop,         *transport,

@@ -9,6 +9,7 @@
 #include "attributes/columns.h"
 #include "base/bytes.h"
 #include "base/crc32c.h"
+#include "base/thread_pool.h"
 #include "codec/codec.h"
 #include "kernels/float16.h"
 #include "kernels/resident_buffer.h"
@@ -147,6 +148,7 @@ EncodedLists EncodeLists(const RoutingModel& model, MatrixView rows,
                                                   .first(lists[i].end)
                                                   .subspan(get_begin(i)),
                                               executor);
+                   ThreadPool::YieldCore();
                  }
                });
   size_t distinct_row_count = 0;

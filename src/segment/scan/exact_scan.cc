@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "attributes/row_mask.h"
+#include "base/thread_pool.h"
 #include "kernels/exact_search.h"
 
 namespace sivf {
@@ -50,6 +51,7 @@ size_t ExactScan::ScanBatch(const ScanOptions& options,
       list_queries_.push_back(probes_[i].query);
     }
     ScanList(options.first_list_index + list_id);
+    ThreadPool::YieldCore();
   }
   return count;
 }

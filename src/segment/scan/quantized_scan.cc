@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "base/thread_pool.h"
 
 namespace sivf {
 namespace {
@@ -58,6 +59,7 @@ void QuantizedScan::ScanLists(const PreparedQuery& prepared, ScanQuery& query) {
     code_scan_.Start(prepared, query.margins, query.result->GetK(), lists_);
     while (true) {
       if (reader_.GetCorruptRow()) return;
+      ThreadPool::YieldCore();
       const std::span<const CodeCandidate> candidates =
           code_scan_.TakeCandidates(query.result->GetThreshold());
       if (candidates.empty()) break;
