@@ -71,3 +71,6 @@ after that node could have exited. That could hit a process of a concurrent test
 - `ConnectToAnyEndpointTest` used the source port of a connection as a port that refuses. 3 of 60,000 connections to such a port succeeded by connecting to themselves, and none to a port from `bind`.
 - Simulations that take 450 s under ASan took 750 of their 900 s on the loaded machine. The limit is now 2,400 s.
 - Pausing the programs of `api`, `base`, `bench`, `client` and `rpc` for 0.3 or 1 s at random failed no test in five runs each.
+- Pausing a random process of the cluster for up to 250 ms, several times a second, failed one of about 800 black-box tests: it copied the directory of a running node, which renamed `catalog.tmp`.
+  It now pauses the node.
+- A node that outlives an interrupted run joins any later cluster whose etcd gets its ports, and that cluster fails to start. End such processes before the next run.

@@ -23,7 +23,8 @@ def get_option(command: list[str], name: str) -> str:
 def test_second_process_of_a_running_node_is_refused(start_cluster, tmp_path):
     cluster = start_cluster()
     command = cluster.read_command("n1")
-    shutil.copytree(cluster.get_data_directory("n1"), tmp_path / "copy")
+    with cluster.keep_paused("n1"):  # It renames files.
+        shutil.copytree(cluster.get_data_directory("n1"), tmp_path / "copy")
 
     with start_second_process(command, tmp_path / "copy") as second:
         wait_until(
