@@ -338,6 +338,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [measured-recall-shares-quantization-loss](bug-measured-recall-shares-quantization-loss.md),
 [miss-factor-outlasts-cause](bug-miss-factor-outlasts-cause.md),
 [overload-raises-effort-level](bug-overload-raises-effort-level.md),
+[retraining-loses-list-limit](bug-retraining-loses-list-limit.md),
 [partial-result-omits-unnamed-segments](bug-partial-result-omits-unnamed-segments.md),
 [raised-level-changes-query-class](bug-raised-level-changes-query-class.md),
 [recall-fails-across-cut-link](bug-recall-fails-across-cut-link.md),

@@ -105,7 +105,7 @@ def test_target_recall_sets_the_recall_and_the_scanned_rows(collection):
 def test_model_refined_on_further_samples_suits_sorted_rows(collection):
     """With few lists, the rows suffice for mini-batches, each of which must cover all parts."""
     rows = datasets.generate_clustered(200_000, 4, 1)
-    rows = rows[np.argsort(rows[:, 0])]
+    rows = rows[np.argsort(rows[:, 0], kind="stable")]
     import_vectors(collection, rows, "--list-count", 16)
 
     queries = datasets.generate_clustered(200, 4, 2)
