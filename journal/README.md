@@ -422,6 +422,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 
 ### Disks and corruption
 
+[checkpoint-with-unknown-attribute-type](bug-checkpoint-with-unknown-attribute-type.md),
 [checksums-do-not-identify-their-file](bug-checksums-do-not-identify-their-file.md),
 [corrupt-segment-blocks-repair](bug-corrupt-segment-blocks-repair.md),
 [corrupt-segment-hides-intact-segments](bug-corrupt-segment-hides-intact-segments.md),

@@ -495,6 +495,12 @@ CollectionState::RestoreCheckpoint(LogIndex index, const std::string& bytes) {
       vectors.size() != checkpoint.tail_ids_size() * row_bytes) {
     return absl::DataLossError("the checkpoint's arrays differ in length");
   }
+  for (const auto& field : checkpoint.manifest().settings().attributes()) {
+    if (proto::AttributeType_IsValid(field.type())) continue;
+    return absl::DataLossError(absl::StrFormat(
+        "the checkpoint has an attribute of type %d, expected 0 to %d",
+        field.type(), proto::AttributeType_MAX));
+  }
 
   auto state =
       std::make_unique<CollectionState>(checkpoint.manifest().settings());

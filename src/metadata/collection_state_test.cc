@@ -287,6 +287,24 @@ TEST_F(CollectionStateTest, CheckpointHoldsStateAtCapture) {
       5, GetManifest().segments(0).base_index()));
 }
 
+TEST_F(CollectionStateTest, RefusesCheckpointWithUnknownAttributeType) {
+  ASSERT_OK_AND_ASSIGN(const std::string bytes, state_->CaptureCheckpoint()());
+  proto::Checkpoint checkpoint;
+  ASSERT_TRUE(checkpoint.ParseFromString(bytes));
+  proto::AttributeField& field =
+      *checkpoint.mutable_manifest()->mutable_settings()->add_attributes();
+  field.set_name("price");
+  for (const int type :
+       {-1, int{proto::AttributeType_MAX}, proto::AttributeType_MAX + 1}) {
+    field.set_type(static_cast<proto::AttributeType>(type));
+    EXPECT_EQ(absl::IsDataLoss(CollectionState::RestoreCheckpoint(
+                                   index_, checkpoint.SerializeAsString())
+                                   .status()),
+              type != proto::AttributeType_MAX)
+        << "type=" << type;
+  }
+}
+
 TEST_F(CollectionStateTest, DefaultLimitsKeepEveryCheckpointSerializable) {
   EXPECT_LE(ComputeMaxCheckpointBytes(GetDefaultStateLimits()),
             kMaxProtobufBytes);
