@@ -13,16 +13,18 @@ import pytest
 
 from support.attributes import MirroredCollection, assert_stored_rows_equal, get_row_bits
 from support.client import BRUTE_FORCE, Collection, Json
+from support.cluster import BINARY
 from support.waiting import wait_until
 from support.workload import assert_rows_equal, get_fingerprints, run_client_command
 
 # Each release, with the format versions of its segments.
-VERSIONS = {"0.1.0": {1}, "0.2.0": {1, 2}, "0.3.0": {2}}
+VERSIONS = {"0.1.0": {1}, "0.2.0": {1, 2}, "0.3.0": {2}, "0.4.0": {3}}
 # A release may calibrate a collection again when it opens it.
 CHANGING_FIELDS = {"snapshot_version", "log_node_ids", "default_nprobe", "measured_recall"}
 # In the segment header.
 FORMAT_VERSION_OFFSET = 8
 IS_PROJECTED_OFFSET = 26
+LAST_PROJECTED_VERSION = 2
 ALL_ROWS = {"and": []}
 FILTERS = [
     {"field": "name", "eq": "é3"},
@@ -48,8 +50,23 @@ def read_json(path: Path) -> Json:
     return json.loads(path.read_text())
 
 
+def read_expected_collections(fixture_directory: Path) -> dict[str, Json]:
+    """Includes the collections that are being restored, with the settings of the backup."""
+    collections = read_json(fixture_directory / "expected.json")
+    source = collections[read_json(fixture_directory / "backup/backup.json")["collection"]]
+    for path in fixture_directory.glob("restores.json"):
+        collections |= {name: source | rows for name, rows in read_json(path).items()}
+    return collections
+
+
+def restore_stream(fixture_directory: Path, collection: Collection) -> None:
+    target = ["--endpoint", collection.client.endpoint, "--collection", collection.name]
+    with open(fixture_directory / "backup.stream", "rb") as stream:
+        subprocess.run([BINARY, "restore", *target, "-"], stdin=stream, check=True)
+
+
 def load_mirror(fixture_directory: Path, collection: Collection) -> MirroredCollection:
-    expected = read_json(fixture_directory / "expected.json")[collection.name]
+    expected = read_expected_collections(fixture_directory)[collection.name]
     vectors = np.load(fixture_directory / f"{collection.name}.npy")
     rows = zip(vectors, expected["attributes"], strict=True)
     mirror = MirroredCollection(collection, expected["description"]["metric"])
@@ -77,7 +94,8 @@ def test_fixture_has_every_kind_of_file(version, fixture_directory):
     for pattern in ["*.model", "*.bitmap", "checkpoint", "log-*", "*.wal"]:
         assert list(directory.rglob(pattern)), pattern
     segments = [path.read_bytes() for path in directory.rglob("*.segment")]
-    assert {segment[IS_PROJECTED_OFFSET] for segment in segments} >= {0, 1}
+    if max(VERSIONS[version]) <= LAST_PROJECTED_VERSION:
+        assert {segment[IS_PROJECTED_OFFSET] for segment in segments} >= {0, 1}
     assert {segment[FORMAT_VERSION_OFFSET] for segment in segments} == VERSIONS[version]
     description = read_json(fixture_directory / "expected.json")["projected"]["description"]
     assert any(segment["list_begin"] >= 8 for segment in description["segments"])
@@ -95,7 +113,8 @@ def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_director
     port = read_json(directory / "cluster.json")["port"]
     cluster = start_cluster(directory=directory, required_port=port)
     collections = read_json(fixture_directory / "expected.json")
-    assert cluster.get_client().call("GET", "/v1/collections")["collections"] == sorted(collections)
+    names = sorted(read_expected_collections(fixture_directory))
+    assert cluster.get_client().call("GET", "/v1/collections")["collections"] == names
 
     for name, expected in collections.items():
         for node_id in cluster.node_ids:
@@ -118,6 +137,7 @@ def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_director
         assert_rows_and_searches_equal(mirror, expected["queries"])
 
 
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0"])
 def test_old_segments_are_rewritten_by_compact_or_in_the_background(
     fixture_directory, start_cluster
 ):
@@ -145,7 +165,7 @@ def test_old_segments_are_rewritten_by_compact_or_in_the_background(
         assert_rows_and_searches_equal(mirror, expected["queries"])
 
 
-@pytest.mark.parametrize("version", ["0.3.0"])
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0"])
 def test_jobs_that_were_open_fail_and_can_be_submitted_again(fixture_directory, start_cluster):
     directory = fixture_directory / "cluster"
     assert list(directory.rglob("*.part"))
@@ -177,7 +197,8 @@ def test_upgraded_nodes_restore_the_catalog_into_an_empty_etcd(fixture_directory
         shutil.rmtree(member_directory)
     cluster.start("--accept-etcd-data-loss")
     collections = read_json(fixture_directory / "expected.json")
-    assert cluster.get_client().call("GET", "/v1/collections")["collections"] == sorted(collections)
+    names = sorted(read_expected_collections(fixture_directory))
+    assert cluster.get_client().call("GET", "/v1/collections")["collections"] == names
     for name, expected in collections.items():
         mirror = load_mirror(fixture_directory, cluster.get_collection(name))
         assert_rows_and_searches_equal(mirror, expected["queries"])
@@ -190,3 +211,30 @@ def test_backup_restores_every_row(fixture_directory, start_cluster):
     run_client_command("restore", collection, fixture_directory / "backup")
     assert_rows_and_searches_equal(load_mirror(fixture_directory, collection), expected["queries"])
     assert get_fingerprints(collection) == {expected["description"]["segments"][0]["fingerprint"]}
+
+
+@pytest.mark.parametrize("version", ["0.4.0"])
+def test_backup_stream_restores_every_row(fixture_directory, start_cluster):
+    collection = start_cluster().get_collection("plain")
+    restore_stream(fixture_directory, collection)
+    queries = read_json(fixture_directory / "expected.json")["plain"]["queries"]
+    assert_rows_and_searches_equal(load_mirror(fixture_directory, collection), queries)
+
+
+@pytest.mark.parametrize("version", ["0.4.0"])
+def test_alias_and_unfinished_restores_continue(fixture_directory, start_cluster):
+    directory = fixture_directory / "cluster"
+    port = read_json(directory / "cluster.json")["port"]
+    cluster = start_cluster(directory=directory, required_port=port)
+    queries = read_json(fixture_directory / "expected.json")["plain"]["queries"]
+    mirror = load_mirror(fixture_directory, cluster.get_collection("plain"))
+    mirror.collection = cluster.get_collection("alias")
+    assert_rows_and_searches_equal(mirror, queries)
+
+    for name in read_json(fixture_directory / "restores.json"):
+        collection = cluster.get_collection(name)
+        assert collection.send("get", ids=["1"]).status == 503
+        mirror = load_mirror(fixture_directory, collection)
+        mirror.delete([130])
+        restore_stream(fixture_directory, collection)
+        assert_rows_and_searches_equal(mirror, queries)

@@ -2,9 +2,9 @@
 
 Usage: PYTHONPATH=tests python tests/compatibility/write_fixture.py OUTPUT.tar.xz
 
-The archive holds a stopped local cluster, a backup, the rows and search results that both must
-yield, and the IDs of the cluster's open jobs. Add an archive for each release, with SIVF_BINARY
-naming its binary, and never rewrite one.
+The archive holds a stopped local cluster, a backup directory and stream, the rows and search
+results that they must yield, and the IDs of the cluster's open jobs. Add an archive for each
+release, with SIVF_BINARY naming its binary, and never rewrite one.
 """
 
 import json
@@ -17,8 +17,8 @@ from pathlib import Path
 import numpy as np
 
 from support.attributes import MirroredCollection, encode_part
-from support.client import BRUTE_FORCE, Collection, Json, encode_rows, get_hit_ids
-from support.cluster import Cluster
+from support.client import Collection, Json, encode_rows
+from support.cluster import BINARY, Cluster
 from support.waiting import wait_until
 from support.workload import run_client_command
 
@@ -33,7 +33,9 @@ COLLECTIONS = {
     "wide": (1600, 384, {"metric": "l2", "segment_rows": 4000}),
     "sampled": (9000, 12, {"list_count": 128, "metric": "l2", "target_recall": 0.9}),
     "untrained": (0, 3, {"metric": "l2"}),
+    "edited": (400, 6, {"metric": "l2", "list_count": 4, "replication_factor": 3}),
 }
+ADDED_SCHEMA = {"tags": "keyword[]", "sizes": "integer[]", "weight": "float32", "time": "timestamp"}
 BACKUP_COLLECTION = "plain"
 MIN_LATENT_DIMENSION = 12
 
@@ -73,7 +75,9 @@ def write_and_delete_row(mirror: MirroredCollection, row_id: int, dimension: int
     return request
 
 
-def force_checkpoint(cluster: Cluster, collection: Collection, applied_request: Json) -> None:
+def force_checkpoint(
+    cluster: Cluster, collection: Collection, applied_request: Json, replica_count: int
+) -> None:
     """Grows the log with retries of `applied_request`, which change no row."""
 
     def count_checkpoints() -> int:
@@ -83,27 +87,67 @@ def force_checkpoint(cluster: Cluster, collection: Collection, applied_request: 
         collection.post("upsert", **applied_request | {"rows": applied_request["rows"] * 10_000})
         return count_checkpoints() == expected_count
 
-    expected_count = count_checkpoints() + len(cluster.node_ids)
+    expected_count = count_checkpoints() + replica_count
     wait_until(retry_request, f"every replica of {collection.name} has a checkpoint")
 
 
-def raise_miss_factor(collection: Collection, dimension: int) -> None:
-    """Repeats the query with the lowest recall, until the controller logs SetMissFactor."""
-    queries = 2 * np.random.default_rng(7).standard_normal((300, dimension))
-    results = collection.search_batch(queries, k=50)
-    expected_results = collection.search_batch(queries, k=50, **BRUTE_FORCE)
-    found_counts = [
-        len(set(get_hit_ids(result)) & set(get_hit_ids(expected)))
-        for result, expected in zip(results, expected_results, strict=True)
-    ]
-    query = queries[np.argmin(found_counts)]
+def edit_rows(mirror: MirroredCollection, seed: int) -> None:
+    """Updates and deletes segment rows and tail rows, by ID and by filter."""
+    patch = {"tags": ["a", f"é{seed}"], "sizes": [seed, -1], "weight": 0.25, "active": None}
+    mirror.update([(row_id, patch) for row_id in range(seed, 300, 13)])
+    mirror.update_by_filter({"field": "name", "eq": f"é{seed}"}, {"time": "2020-02-03T04:05:06Z"})
+    mirror.delete_by_filter({"field": "price", "eq": seed / 3})
 
-    def repeat_query() -> bool:
-        # A sample weighs as many queries as it was drawn from.
-        collection.search_batch([query] * len(queries), k=50)
-        return collection.describe()["measured_recall"]["miss_factor"] > 1
 
-    wait_until(repeat_query, "the miss factor rises")
+def write_folded_edits(cluster: Cluster, mirror: MirroredCollection) -> None:
+    mirror.collection.client.call("PATCH", mirror.collection.path, {"attributes": ADDED_SCHEMA})
+    bitmap_paths = set(cluster.directory.rglob("*.bitmap"))
+    edit_rows(mirror, seed=1)
+    wait_until(
+        lambda: any(
+            "é1".encode() in path.read_bytes()
+            for path in set(cluster.directory.rglob("*.bitmap")) - bitmap_paths
+        ),
+        "a bitmap holds the updated attributes",
+    )
+
+
+def write_pending_edits(
+    cluster: Cluster, mirror: MirroredCollection, applied_request: Json
+) -> None:
+    """Leaves edits in the checkpoint and the log. Requires a stopped node, which prevents folds."""
+    edit_rows(mirror, seed=2)
+    force_checkpoint(cluster, mirror.collection, applied_request, len(cluster.node_ids) - 1)
+    edit_rows(mirror, seed=4)
+
+
+def start_restore(
+    cluster: Cluster, name: str, source: MirroredCollection, stream: bytes, is_killed: bool
+) -> MirroredCollection:
+    """Interrupts a restore and then writes. Returns the rows that a repetition must yield."""
+    collection = cluster.get_collection(name)
+    command = [BINARY, "restore", "--endpoint", collection.client.endpoint, "--collection", name]
+    with subprocess.Popen([*command, "-"], stdin=subprocess.PIPE) as process:
+        process.stdin.write(stream[:-100])
+        process.stdin.flush()
+        wait_until(
+            lambda: any(
+                job["collection"] == name
+                for job in collection.client.call("GET", "/v1/jobs")["jobs"]
+            ),
+            "the restore has a job",
+        )
+        if is_killed:
+            process.kill()
+    assert process.returncode != 0
+    mirror = MirroredCollection(collection, source.metric)
+    mirror.rows = dict(source.rows)
+    mirror.delete(range(100, 110))
+    mirror.upsert(*generate_rows(range(105, 115), COLLECTIONS[source.collection.name][1], seed=9))
+    mirror.update([(120, {"stock": 5})])
+    mirror.update_by_filter({"field": "name", "eq": "é3"}, {"stock": 6})
+    mirror.delete_by_filter({"field": "name", "eq": "é4"})
+    return mirror
 
 
 def start_import(collection: Collection, is_committed: bool) -> str:
@@ -133,13 +177,13 @@ def start_open_jobs(cluster: Cluster) -> list[str]:
     return job_ids
 
 
-def write_collection(cluster: Cluster, name: str, output_directory: Path) -> Json:
-    """Fills the collection `name`, saves its vectors, and returns its other expected values."""
+def write_collection(cluster: Cluster, name: str) -> tuple[MirroredCollection, list[Json]]:
+    """Fills the collection `name`, and returns its rows and some applied requests."""
     row_count, dimension, settings = COLLECTIONS[name]
     collection = cluster.get_collection(name)
     settings = {"segment_rows": 1000} | settings
     collection.create(dimension, attributes=SCHEMA, auto_compaction=False, **settings)
-    mirror = MirroredCollection(collection)
+    mirror = MirroredCollection(collection, settings["metric"])
     if row_count > 0:
         centroids = generate_wide_centroids(dimension) if name == "wide" else None
         mirror.import_rows(*generate_rows(range(row_count), dimension, seed=1), centroids)
@@ -151,23 +195,29 @@ def write_collection(cluster: Cluster, name: str, output_directory: Path) -> Jso
     mirror.upsert(*generate_rows(range(30, 60), dimension, seed=3))
     mirror.delete(range(55, 70))
     applied_requests = [write_and_delete_row(mirror, 70, dimension)]
-    if row_count > 0:
-        force_checkpoint(cluster, collection, applied_requests[0])
+    if name == "edited":
+        write_folded_edits(cluster, mirror)
+    elif row_count > 0:
+        force_checkpoint(cluster, collection, applied_requests[0], len(cluster.node_ids))
     mirror.upsert(*generate_rows([*range(50, 58), 2**64 - 1], dimension, seed=4))
     mirror.delete([0, 35, 80])
     applied_requests.append(write_and_delete_row(mirror, 81, dimension))
+    return mirror, applied_requests
 
-    if name == "sampled":
-        raise_miss_factor(collection, dimension)
 
-    queries = np.random.default_rng(5).integers(-20, 20, (20, dimension)) / 8
+def save_rows(mirror: MirroredCollection, output_directory: Path) -> Json:
+    """Saves the vectors, and returns the IDs and attributes."""
+    vectors, attributes = zip(*mirror.rows.values(), strict=True)
+    np.save(output_directory / f"{mirror.collection.name}.npy", vectors)
+    return {"ids": list(mirror.rows), "attributes": attributes}
+
+
+def describe_collection(collection: Collection) -> Json:
+    description = collection.describe()
+    queries = np.random.default_rng(5).integers(-20, 20, (20, description["dimension"])) / 8
     results = collection.search_batch(queries, k=10, nprobe=2, precision="exact")
-    np.save(output_directory / f"{name}.npy", [vector for vector, _ in mirror.rows.values()])
     return {
-        "description": collection.describe(),
-        "ids": list(mirror.rows),
-        "attributes": [attributes for _, attributes in mirror.rows.values()],
-        "applied_requests": applied_requests,
+        "description": description,
         "queries": queries.tolist(),
         "hits_of_two_lists": [result["hits"] for result in results],
     }
@@ -200,12 +250,32 @@ def write_fixture(archive_path: Path, work_directory: Path) -> None:
     output_directory = work_directory / "fixture"
     output_directory.mkdir()
     with Cluster(work_directory / "cluster", required_port=PORT) as cluster:
-        expected = {name: write_collection(cluster, name, output_directory) for name in COLLECTIONS}
-        (output_directory / "expected.json").write_text(json.dumps(expected))
-        backup_source = cluster.get_collection(BACKUP_COLLECTION)
-        run_client_command("backup", backup_source, output_directory / "backup")
+        mirrors, requests = {}, {}
+        for name in COLLECTIONS:
+            mirrors[name], requests[name] = write_collection(cluster, name)
+        cluster.get_client().call("PUT", "/v1/aliases/alias", {"collection": BACKUP_COLLECTION})
+        source = mirrors[BACKUP_COLLECTION]
+        run_client_command("backup", source.collection, output_directory / "backup")
+        target = ["--endpoint", source.collection.client.endpoint, "--collection", "alias"]
+        stream = subprocess.check_output([BINARY, "backup", *target, "-"])
+        (output_directory / "backup.stream").write_bytes(stream)
         wait_for_garbage_collection(cluster)
+        restores = {
+            name: save_rows(
+                start_restore(cluster, name, source, stream, is_killed), output_directory
+            )
+            for name, is_killed in [("failed_restore", False), ("killed_restore", True)]
+        }
+        (output_directory / "restores.json").write_text(json.dumps(restores))
         (output_directory / "open_jobs.json").write_text(json.dumps(start_open_jobs(cluster)))
+        write_pending_edits(cluster, mirrors["edited"], requests["edited"][0])
+        expected = {
+            name: save_rows(mirror, output_directory)
+            | describe_collection(mirror.collection)
+            | {"applied_requests": requests[name]}
+            for name, mirror in mirrors.items()
+        }
+        (output_directory / "expected.json").write_text(json.dumps(expected))
         cluster.stop()
         copy_stopped_cluster(cluster, output_directory / "cluster")
     # A node recreates its reserve, which is incompressible.
