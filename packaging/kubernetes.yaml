@@ -62,7 +62,7 @@ spec:
             matchLabels: {app.kubernetes.io/name: sivf}
       containers:
         - name: node
-          image: &image sivf:0.4.0
+          image: &image sivf:0.5.0
           command:
             - sivf
             - serve

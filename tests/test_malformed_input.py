@@ -19,7 +19,7 @@ MAX_MEMORY_GROWTH_BYTES = 768 * MIB
 SOCKET_TIMEOUT_S = 60
 CONNECTION_COUNT = 100
 PORT_OFFSETS = {"http": 0, "rpc": 1}
-FRAME_VERSION = 3  # kStateVersion; a node closes the connection at any other.
+FRAME_VERSION = 4  # kStateVersion; a node closes the connection at any other.
 REQUEST_FRAME, RESPONSE_FRAME = 2, 3
 METHOD_IDS = [*range(14), 100, 101, 102, *range(110, 115), 120, 121, 65535, 14]
 # Its empty request is valid: the lease state of a cluster without a forced recovery.

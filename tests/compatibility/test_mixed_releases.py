@@ -21,9 +21,14 @@ REFUSAL = "releases cannot be mixed"
 
 
 @pytest.fixture
-def previous_cluster(start_cluster) -> tuple[Cluster, Oracle]:
+def release_variable() -> str:
+    return "SIVF_PREVIOUS_BINARY"
+
+
+@pytest.fixture
+def previous_cluster(start_cluster, release_variable) -> tuple[Cluster, Oracle]:
     """A running cluster of the previous release, and the rows of its collection `items`."""
-    with use_previous_release():
+    with use_previous_release(release_variable):
         cluster = start_cluster()
         return cluster, populate_collection(cluster.get_collection("items"), 2)
 
@@ -82,7 +87,7 @@ def test_node_refuses_beside_the_previous_release_and_changes_no_file(previous_c
 
     assert result.returncode == 1
     assert REFUSAL in result.stderr
-    assert "n0 runs release 0.3, n1 runs release 0.3" in cluster.read_log("n2")
+    assert "n0 runs release 0.4, n1 runs release 0.4" in cluster.read_log("n2")
     assert read_files(cluster.get_data_directory("n2")) == files
     with use_previous_release():
         cluster.start()
@@ -90,7 +95,15 @@ def test_node_refuses_beside_the_previous_release_and_changes_no_file(previous_c
 
 
 @needs_previous_binary
-def test_previous_release_exits_on_an_upgraded_directory(previous_cluster):
+@pytest.mark.parametrize(
+    ("release_variable", "refusal"),
+    [
+        ("SIVF_0_3_0_BINARY", "names node 'n0 of a release after 0.3.0"),
+        ("SIVF_PREVIOUS_BINARY", "was upgraded to release 0.5, and release 0.4 cannot open it"),
+    ],
+    ids=["0.3.0", "0.4.0"],
+)
+def test_previous_release_exits_on_an_upgraded_directory(previous_cluster, refusal):
     cluster, oracle = previous_cluster
     command = cluster.read_command("n0")
     cluster.stop()
@@ -102,7 +115,7 @@ def test_previous_release_exits_on_an_upgraded_directory(previous_cluster):
     result = subprocess.run(command, capture_output=True, text=True, timeout=DEFAULT_TIMEOUT_S)
 
     assert result.returncode == 1
-    assert "names node 'n0 of a release after 0.3.0" in result.stderr
+    assert refusal in result.stderr
     assert read_files(cluster.get_data_directory("n0")) == files
     cluster.start()
     write_and_compact(cluster, oracle, "n0", first_id=50)
@@ -189,6 +202,7 @@ def test_node_that_missed_the_upgrade_takes_no_part_until_it_is_upgraded(previou
 
 
 @needs_previous_binary
+@pytest.mark.parametrize("release_variable", ["SIVF_0_3_0_BINARY", "SIVF_PREVIOUS_BINARY"])
 def test_restore_that_was_open_at_the_upgrade_undoes_no_write_when_repeated(previous_cluster):
     cluster, _ = previous_cluster
     collection = cluster.get_collection("restored")

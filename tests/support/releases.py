@@ -14,6 +14,7 @@ PREVIOUS_BINARY = Path(os.environ.get("SIVF_PREVIOUS_BINARY", "")).absolute()
 # scan all lists until the next one.
 CALIBRATED_RELEASES = [
     pytest.param("SIVF_0_2_0_BINARY", False, marks=pytest.mark.release_only),
+    pytest.param("SIVF_0_3_0_BINARY", True, marks=pytest.mark.release_only),
     ("SIVF_PREVIOUS_BINARY", True),
 ]
 
