@@ -244,6 +244,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [python-slow-uplink](bug-python-slow-uplink.md),
 [python-time-loses-leading-zero](bug-python-time-loses-leading-zero.md),
 [python-upserts-slow-uplink](bug-python-upserts-slow-uplink.md),
+[python-write-during-pandas-import](bug-python-write-during-pandas-import.md),
 [released-client-keeps-forgotten-session](bug-released-client-keeps-forgotten-session.md),
 [reused-pid-write-session](bug-reused-pid-write-session.md),
 [session-after-refused-connection](bug-session-after-refused-connection.md),
@@ -280,6 +281,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [import-misreads-times-and-numbers](bug-import-misreads-times-and-numbers.md),
 [import-missing-shard](bug-import-missing-shard.md),
 [import-old-state-file](bug-import-old-state-file.md),
+[import-of-extended-export](bug-import-of-extended-export.md),
 [import-ordinary-exports](bug-import-ordinary-exports.md),
 [import-pairing-regressions](bug-import-pairing-regressions.md),
 [import-part-size](bug-import-part-size.md),
@@ -292,9 +294,11 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [import-rounds-long-decimal-integer](bug-import-rounds-long-decimal-integer.md),
 [import-savetxt-header](bug-import-savetxt-header.md),
 [import-shared-state-file](bug-import-shared-state-file.md),
+[import-shifts-spark-timestamps](bug-import-shifts-spark-timestamps.md),
 [import-space-separated-csv](bug-import-space-separated-csv.md),
 [import-stale-range-index](bug-import-stale-range-index.md),
 [import-stores-period-as-ordinal](bug-import-stores-period-as-ordinal.md),
+[import-times-and-units-become-keywords](bug-import-times-and-units-become-keywords.md),
 [import-table-partitions](bug-import-table-partitions.md),
 [import-text-types](bug-import-text-types.md),
 [import-transposed-shards](bug-import-transposed-shards.md),

@@ -95,12 +95,12 @@ command prints the types. Null and NaN mean that the row lacks the attribute.
 
 | Parquet column | Type |
 |---|---|
-| Strings, dates | `keyword` |
+| Strings, dates | `keyword`. Strings of which half are times are refused. |
 | Integers, decimals of scale 0 | `integer` |
 | float32, float16 | `float32`. A float16 0.3 is 0.300048828125, so filter it with `np.float16(0.3)`. |
 | float64, other decimals, or numbers of different types in different files | `float`. An integer that it would round is refused. |
 | Booleans | `bool` |
-| Timestamps | `timestamp` |
+| Timestamps | `timestamp`. Spark's type `timestamp` is UTC. Other INT96 columns need `--type` for another zone. |
 
 ## Text metadata
 
@@ -119,6 +119,7 @@ Text is parsed as the attribute's type. A code such as `01067` is refused by a d
 | Other dates and times; codes such as `007`, `+4915112` or `12E3` | The column is `keyword`. |
 | Integers that neither `integer` nor `float` holds exactly | The column is `keyword`. |
 | Other text in a column where half of the cells, or most distinct values, are numbers or timestamps | Refused, with the cell |
+| Mostly numbers, of which some have a currency or a common unit, such as `$4` or `3 kg` | Refused, with the cell |
 | Only integers and numbers such as `1.200`, in a file with semicolons | Refused, since the dot may separate thousands |
 | Both `1.1` and `1.10` in a CSV column of numbers, in any of the files | Refused as ambiguous |
 

@@ -3,6 +3,7 @@
 import collections
 import subprocess
 import sys
+import types
 from decimal import Decimal
 from pathlib import Path
 
@@ -243,3 +244,13 @@ def test_times_that_would_change_are_refused(client, name):
     for values, fraction in ((nanoseconds, "123456789"), (nanoseconds - 789, "123456")):
         collection.upsert([1], [[1]], pl.DataFrame({"category": values}))
         assert collection.get([1]).attributes == [{"category": f"2024-01-02T03:04:05.{fraction}"}]
+
+
+def test_write_succeeds_while_another_thread_imports_pandas(
+    client: sivf.Client, name: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    products = client.create_collection(name, 1, attributes={"tags": "keyword[]"})
+    # A module is in sys.modules before its code has defined any attribute.
+    monkeypatch.setitem(sys.modules, "pandas", types.ModuleType("pandas"))
+    products.upsert([1], [[0.0]], [{"tags": ["sale"]}])
+    assert products.get([1]).attributes == [{"tags": ["sale"]}]

@@ -184,9 +184,10 @@ def _convert_real_number(number: float | np.floating[Any] | Decimal) -> int | fl
 def _is_missing(value: object) -> bool:
     if isinstance(value, np.datetime64 | np.timedelta64):
         return bool(np.isnat(value))
+    # While another thread imports pandas, the module lacks these attributes.
     pandas = sys.modules.get("pandas")
-    return value is np.ma.masked or (
-        pandas is not None and (value is pandas.NA or value is pandas.NaT)
+    return value is np.ma.masked or any(
+        hasattr(pandas, name) and value is getattr(pandas, name) for name in ("NA", "NaT")
     )
 
 

@@ -20,6 +20,7 @@ from sivf.importer.text_tables import CsvFile, TextFile
 from sivf.importer.text_values import (
     ATTRIBUTE_TYPES,
     find_merged_values,
+    find_prevalent_time,
     normalize_timestamp,
     parse_text,
 )
@@ -53,15 +54,35 @@ def infer_attribute_type(
 
 
 def check_inferred_type(
-    sources: Sequence[ColumnSource | None], name: str, attribute_type: AttributeType
+    sources: Sequence[ColumnSource | None],
+    name: str,
+    attribute_type: AttributeType,
+    has_time_zone: bool,
 ) -> None:
     """Raises InvalidArgumentError if the text of the column `name` also suggests another type."""
     if attribute_type == "float":
         _check_distinct_floats(sources, name)
-    # A typed file's strings show that the column has keywords.
-    elif attribute_type == "keyword" and all(source.is_text for source in sources if source):
+    if attribute_type != "keyword":
+        return
+    for source in sources:
+        if source is not None and not isinstance(source, TextFile):
+            _check_no_time_strings(source, name, has_time_zone)
+    # A typed file's strings show that the column has no numbers.
+    if all(source.is_text for source in sources if source):
         files = [source for source in sources if isinstance(source, TextFile)]
-        check_keyword_column(name, [file.match_counts[name] for file in files])
+        check_keyword_column(name, [file.match_counts[name] for file in files], has_time_zone)
+
+
+def _check_no_time_strings(source: ColumnSource, name: str, has_time_zone: bool) -> None:
+    """A filter would compare them as text, whatever their offsets."""
+    if source.export_description is not None and name in source.export_description.attributes:
+        return
+    with report_file_errors(source.path):
+        if text := find_prevalent_time(source.read_text_sample(name), has_time_zone):
+            raise InvalidArgumentError(
+                f"column {name!r} has times as strings, such as {text!r}; give --type"
+                f" {name}=timestamp, or keep them as text with --type {name}=keyword"
+            )
 
 
 def _check_distinct_floats(sources: Sequence[ColumnSource | None], name: str) -> None:
@@ -96,6 +117,13 @@ def read_attribute_column(
     """
     may_be_code = not is_type_given and source.may_have_codes(name)
     with report_file_errors(source.path):
+        may_shift = attribute_type == "timestamp" and time_zone not in (None, datetime.UTC)
+        if may_shift and name in source.ambiguous_time_columns and not is_type_given:
+            raise InvalidArgumentError(
+                f"column {name!r} has INT96 timestamps, which Hive writes in UTC and Impala as"
+                f" local times; give --time-zone UTC, or confirm {time_zone} with --type"
+                f" {name}=timestamp"
+            )
         values = list_values(table[name])
         if pa.types.is_decimal(table[name].type):
             # `list_values` converts the whole numbers beyond 64 bits to floats.

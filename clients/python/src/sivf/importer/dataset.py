@@ -167,7 +167,7 @@ class Dataset:
         for name, attribute_type in types.items():
             if name not in schema and name not in self.typed_columns:
                 sources = [shard.find_source(name) for shard in self.shards]
-                check_inferred_type(sources, name, attribute_type)
+                check_inferred_type(sources, name, attribute_type, self.time_zone is not None)
         return dataclasses.replace(self, attribute_types=types)
 
     def read_batches(

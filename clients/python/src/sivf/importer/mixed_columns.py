@@ -45,16 +45,23 @@ def count_matches(path: Path, column: Any, has_numbers: bool = True) -> dict[str
     is_plain_number = is_number & ~mask_matches(text_values.CODE_PATTERN)
     # 01067 among integers shows that all are codes. Among fractions, it is an invalid cell.
     has_fractions = (is_plain_number & mask_matches(r"\.")).any()
+    is_quantity = mask_matches(text_values.QUANTITY_PATTERN) & has_numbers
     is_timestamp = mask_matches(text_values.TIMESTAMP_PATTERN)
+    is_time = mask_matches(text_values.TIME_PATTERN)
     return {
+        "quantities": count_kind(is_plain_number | is_quantity, is_quantity),
         "numbers": count_kind(is_plain_number, ~(is_plain_number if has_fractions else is_number)),
         "timestamps": count_kind(is_timestamp, ~is_timestamp),
+        "times": count_kind(is_time, ~is_time),
     }
 
 
-def check_keyword_column(name: str, file_counts: Sequence[dict[str, MatchCounts]]) -> None:
+def check_keyword_column(
+    name: str, file_counts: Sequence[dict[str, MatchCounts]], has_time_zone: bool
+) -> None:
     """Raises InvalidArgumentError if one kind has half of the cells or most distinct values."""
-    for kind in file_counts[0] if file_counts else ():
+    # A time zone makes timestamps of the times without an offset too.
+    for kind in ("numbers", "quantities", "times" if has_time_zone else "timestamps"):
         counts = [kinds[kind] for kinds in file_counts]
         is_prevalent = any(count.has_match for count in counts) and (
             sum(count.cell_surplus for count in counts) >= 0
@@ -63,7 +70,12 @@ def check_keyword_column(name: str, file_counts: Sequence[dict[str, MatchCounts]
         for count in counts if is_prevalent else ():
             if count.first_invalid_cell is not None:
                 row, text = count.first_invalid_cell
+                cause = (
+                    f"has a unit in row {row}, {text!r:.80}; save its numbers without units"
+                    if kind == "quantities"
+                    else f"has {kind}, but row {row} is {text!r:.80}; correct or empty that cell"
+                )
                 raise InvalidArgumentError(
-                    f"{count.path}: column {name!r} has {kind}, but row {row} is {text!r:.80};"
-                    f" correct or empty that cell, or keep all as text with --type {name}=keyword"
+                    f"{count.path}: column {name!r} {cause}, or keep all as text with --type"
+                    f" {name}=keyword"
                 )

@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import orjson
 import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
@@ -14,7 +15,7 @@ from numpy.typing import NDArray
 
 from sivf.errors import InvalidArgumentError
 from sivf.importer.export_description import ExportDescription, read_export_description
-from sivf.importer.text_values import ATTRIBUTE_TYPES, MAX_EXACT_FLOAT_INTEGER
+from sivf.importer.text_values import ATTRIBUTE_TYPES, MAX_EXACT_FLOAT_INTEGER, list_distinct_values
 from sivf.types import AttributeType
 
 # Of Spark's timestamps. Arrow's default, nanoseconds, wraps around outside the years 1677 to 2262.
@@ -23,8 +24,10 @@ INT96_UNIT = "us"
 READ_BUFFER_BYTES = 1 << 20
 LIST_TYPES = (pa.ListType, pa.LargeListType, pa.FixedSizeListType)
 EXTENSION_NAME_KEY = b"ARROW:extension:name"
+SPARK_SCHEMA_KEY = b"org.apache.spark.sql.parquet.row.metadata"
 PARQUET_MAGIC = b"PAR1"
 SCAN_BATCH_ROWS = 1 << 16
+TEXT_SAMPLE_ROWS = 1 << 12
 
 
 class ColumnSource(abc.ABC):
@@ -36,6 +39,8 @@ class ColumnSource(abc.ABC):
     is_text = False  # If so, the strings are parsed as the attribute's type.
     omits_empty_columns = False  # If so, an absent column is one without values.
     export_description: ExportDescription | None = None
+    # Timestamps without a zone that some writers of the format store in UTC, others as local times.
+    ambiguous_time_columns: frozenset[str] = frozenset()
 
     @abc.abstractmethod
     def read_tables(self, columns: Sequence[str], row_count: int) -> Iterator[pa.Table]:
@@ -60,6 +65,14 @@ class ColumnSource(abc.ABC):
     def has_only_times(self, name: str) -> bool:
         """Returns whether the column has text, and all of it is times with or without offsets."""
         return False
+
+    def read_text_sample(self, name: str) -> Any:
+        """Returns the first distinct texts of the column, or none if it has another type."""
+        if _is_string(self.get_column_type(name)):
+            for table in self.read_tables([name], TEXT_SAMPLE_ROWS):
+                if len(values := list_distinct_values(table[name].cast(pa.large_string()))) > 0:
+                    return values
+        return pa.array([], pa.large_string())
 
     def may_have_codes(self, name: str) -> bool:
         """Returns false if the format states that the column's texts are numbers."""
@@ -92,6 +105,14 @@ class ParquetFile(ColumnSource):
             }
             self.export_description = read_export_description(file.schema_arrow)
             self._range_columns = _read_range_columns(file.schema_arrow)
+            self._utc_types = _read_spark_instant_types(file.schema_arrow)
+            columns = map(file.schema.column, range(file.metadata.num_columns))
+            self.ambiguous_time_columns = frozenset(
+                column.path
+                for column in columns
+                if column.physical_type == "INT96" and column.path not in self._utc_types
+            )
+        self.column_types |= self._utc_types
         self.column_types |= dict.fromkeys(self._range_columns, pa.int64())
 
     def get_column_type(self, name: str) -> pa.DataType:
@@ -144,10 +165,13 @@ class ParquetFile(ColumnSource):
 
         Beside one list of floats, shorter lists of integers are attributes.
         """
-        if name is None and self.export_description is not None:
-            name = self.export_description.vector_column
-            name = name if name in self.column_types else None
-        candidates = self.column_types if name is None else {name: self.get_column_type(name)}
+        # Columns may have been added to an export, so its description only excludes attributes.
+        attribute_names = self.export_description.attributes if self.export_description else {}
+        candidates = (
+            {key: value for key, value in self.column_types.items() if key not in attribute_names}
+            if name is None
+            else {name: self.get_column_type(name)}
+        )
         names = [
             candidate
             for candidate, column_type in candidates.items()
@@ -189,6 +213,8 @@ class ParquetFile(ColumnSource):
                 {
                     name: pa.array(self._range_columns[name][rows], pa.int64())
                     if name in self._range_columns
+                    else table[name].cast(self._utc_types[name])
+                    if name in self._utc_types
                     else table[name]
                     for name in names
                 }
@@ -276,6 +302,22 @@ def _read_range_columns(schema: pa.Schema) -> dict[str, range]:
         if isinstance(index, dict)
         and isinstance(index["name"], str)
         and index["name"] not in schema.names
+    }
+
+
+def _read_spark_instant_types(schema: pa.Schema) -> dict[str, pa.DataType]:
+    """Returns the types of the columns that Spark wrote in UTC, and Arrow reads without a zone."""
+    if (text := (schema.metadata or {}).get(SPARK_SCHEMA_KEY)) is None:
+        return {}
+    try:
+        fields = orjson.loads(text)["fields"]
+        names = {field["name"] for field in fields if field["type"] == "timestamp"}
+    except (orjson.JSONDecodeError, KeyError, TypeError):
+        return {}  # Spark before 1.2 wrote no JSON.
+    return {
+        field.name: pa.timestamp(field.type.unit, "UTC")
+        for field in schema
+        if field.name in names and pa.types.is_timestamp(field.type) and field.type.tz is None
     }
 
 

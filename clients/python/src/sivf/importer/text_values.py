@@ -38,12 +38,21 @@ CODE_PATTERN = r"^([-+]?0[0-9].*|\+[0-9]+|[0-9]+[eE][0-9]+)$"
 FORMATTED_NUMBER_PATTERN = (
     r"^[-+]?([0-9]{1,3}(,[0-9]{3})+(\.[0-9]+)?|([0-9]{1,3}(\.[0-9]{3})+|[0-9]+),[0-9]+)$"
 )
+_CURRENCY_PATTERN = r"([A-Z]{0,2}\p{Sc}|USD|EUR|GBP|JPY|CNY|INR|CHF|CAD|AUD)"
+# A single letter is a unit only after a space, since 12B and 5G are names.
+_UNIT_PATTERN = r"( \pL|\p{Zs}?(%|°[CF]?|(?i:[kmc]m|[km]g|lbs?|oz|ft|mi|ml|ms|min|[kmgt]i?b)))"
+_AMOUNT_PATTERN = r"[-+]?[0-9]+([.,][0-9]+)*"
+# $4, 4,50 €, 12% and 3 kg. Arrow's syntax, which Python's `re` lacks.
+QUANTITY_PATTERN = (
+    rf"^(-?{_CURRENCY_PATTERN}\p{{Zs}}?{_AMOUNT_PATTERN}"
+    rf"|{_AMOUNT_PATTERN}(\p{{Zs}}?{_CURRENCY_PATTERN}|{_UNIT_PATTERN}))$"
+)
 _LOCAL_TIME_PATTERN = r"(?i)^[0-9]{4}-[0-9]{2}-[0-9]{2}[T ][0-9]{2}:[0-9]{2}(:[0-9]{2}(\.[0-9]+)?)?"
 # Besides RFC 3339, Polars writes +0200, DuckDB and PostgreSQL write +02, and BigQuery writes UTC.
 # Ruby, Snowflake and SQL Server write a space before the offset.
 _OFFSET_PATTERN = r"(Z| UTC| ?[-+][0-9]{2}(:?[0-5][0-9]){0,2})"
 TIMESTAMP_PATTERN = f"{_LOCAL_TIME_PATTERN}{_OFFSET_PATTERN}$"
-_TIME_PATTERN = f"{_LOCAL_TIME_PATTERN}{_OFFSET_PATTERN}?$"
+TIME_PATTERN = f"{_LOCAL_TIME_PATTERN}{_OFFSET_PATTERN}?$"
 
 
 def mask_present_values(texts: Any) -> Any:
@@ -94,7 +103,13 @@ def find_grouped_integer(values: Any) -> str | None:
 
 
 def are_all_times(values: Any) -> bool:
-    return len(values) > 0 and _match_all(values, _TIME_PATTERN)
+    return len(values) > 0 and _match_all(values, TIME_PATTERN)
+
+
+def find_prevalent_time(values: Any, has_time_zone: bool) -> str | None:
+    """Returns one of `values` that could become a timestamp, if at least half of them could."""
+    times = _select_matches(values, TIME_PATTERN if has_time_zone else TIMESTAMP_PATTERN)
+    return str(times[0].as_py()) if 2 * len(times) >= len(values) > 0 else None
 
 
 def select_padded_fractions(values: Any) -> Any:
@@ -146,7 +161,7 @@ def parse_text(
 def normalize_timestamp(text: str, time_zone: datetime.tzinfo | None) -> str:
     """Returns the text that the server returns. `time_zone` applies if `text` has no offset."""
     try:
-        if not re.fullmatch(_TIME_PATTERN, text):
+        if not re.fullmatch(TIME_PATTERN, text):
             raise ValueError("expected a date and a time, as in 2026-06-01T12:00:00Z")
         time = datetime.datetime.fromisoformat(
             re.sub(" (?=[-+])", "", text.upper().replace(" UTC", "Z"))
