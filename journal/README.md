@@ -157,6 +157,7 @@ Each entry records one design decision or one bug: the problem, the options with
 
 ## Measurements
 
+- [Where the time goes on 400 workers](time-on-400-workers.md): the load and the searches of release 0.4.0, against their limits.
 - [400 workers](400-workers.md): rehearsals and runs at the full fan-out.
 - [Throughput on 40 machines](cluster-throughput.md): reaching 100,000 queries/s with release 0.1.0.
 - [Throughput on one machine](one-machine-throughput.md): where a node's CPU time went.
