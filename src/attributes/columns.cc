@@ -193,6 +193,16 @@ uint32_t AttributeColumn::FindCode(std::string_view key) const {
   return 1 + (found - all_codes.begin());
 }
 
+void AttributeColumn::AppendRowAttribute(size_t row,
+                                         std::string& record) const {
+  if (codes[row] == 0) return;
+  if (IsArrayType(type)) {
+    AppendAttribute({name, type, EncodeArrayKey(*this, row)}, record);
+  } else {
+    AppendAttribute({name, type, GetKey(codes[row])}, record);
+  }
+}
+
 std::string AttributeColumns::Serialize(
     std::span<const std::string_view> records) {
   std::map<std::string_view, FieldValues> fields;
@@ -235,14 +245,7 @@ const AttributeColumn* AttributeColumns::FindColumn(
 std::string AttributeColumns::GetRecord(size_t row) const {
   std::string record;
   for (const AttributeColumn& column : columns_) {
-    const uint32_t code = column.codes[row];
-    if (code == 0) continue;
-    if (IsArrayType(column.type)) {
-      AppendAttribute({column.name, column.type, EncodeArrayKey(column, row)},
-                      record);
-    } else {
-      AppendAttribute({column.name, column.type, column.GetKey(code)}, record);
-    }
+    column.AppendRowAttribute(row, record);
   }
   return record;
 }

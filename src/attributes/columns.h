@@ -50,6 +50,9 @@ struct AttributeColumn {
                                    row_ends[end - 1] - row_ends[begin - 1]);
   }
 
+  // Appends nothing if the row lacks the field.
+  void AppendRowAttribute(size_t row, std::string& record) const;
+
   std::string name;
   proto::AttributeType type = proto::ATTRIBUTE_KEYWORD;
   std::string keys;                // Ascending.

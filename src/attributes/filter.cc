@@ -137,8 +137,9 @@ bool IsKeyInRanges(const proto::Filter& clause, std::string_view key) {
   return range != clause.ranges().end() && range->begin() <= key;
 }
 
-bool MatchesComparison(const proto::Filter& clause, std::string_view record) {
-  std::optional<Attribute> attribute = FindAttribute(record, clause.field());
+bool MatchesComparison(const proto::Filter& clause,
+                       const PatchedRecord& record) {
+  std::optional<Attribute> attribute = record.FindAttribute(clause.field());
   if (!attribute.has_value()) return false;
   if (!IsArrayType(attribute->type)) {
     return IsKeyInRanges(clause, attribute->key);
@@ -158,7 +159,7 @@ absl::StatusOr<proto::Filter> CompileFilter(
   return filter;
 }
 
-bool MatchesFilter(const proto::Filter& filter, std::string_view record) {
+bool MatchesFilter(const proto::Filter& filter, const PatchedRecord& record) {
   return EvaluateFilter(filter, /*rows=*/uint64_t{1},
                         [&](const proto::Filter& clause, uint64_t rows) {
                           return MatchesComparison(clause, record) ? rows : 0;

@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "attributes/patch.h"
 #include "attributes/schema.h"
 #include "base/status.h"
 
@@ -65,7 +66,12 @@ Mask EvaluateFilter(const Clause& clause, const Mask& rows,
   return clause.kind() == proto::Filter::OR ? rows & ~remaining : remaining;
 }
 
-bool MatchesFilter(const proto::Filter& filter, std::string_view record);
+bool MatchesFilter(const proto::Filter& filter, const PatchedRecord& record);
+
+inline bool MatchesFilter(const proto::Filter& filter,
+                          std::string_view record) {
+  return MatchesFilter(filter, PatchedRecord{record});
+}
 
 // Returns a filter for the rows whose `field` is absent or has none of `keys`.
 proto::Filter MakeExclusionFilter(const std::string& field,

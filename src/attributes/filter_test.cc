@@ -120,26 +120,42 @@ class RandomFilterTest : public testing::TestWithParam<uint64_t> {
     return row;
   }
 
-  // Sets or removes `field` in some `rows`. Other rows get a version that
-  // follows the result's index.
-  UpdatedRecords UpdateRows(const proto::AttributeField& field,
+  // Sets or removes `field` in one of `row_stride` `rows`, alternately by ID
+  // and by filter. Further updates follow the result's index.
+  UpdatedColumns UpdateRows(const proto::AttributeField& field,
+                            size_t row_stride,
                             std::vector<AttributeMap>& rows) {
-    const auto table = std::make_shared<RecordVersionTable>(rows.size());
-    UpdatedRecords updates{.table = table, .index = 1};
-    for (size_t row = 0; row < rows.size(); ++row) {
-      if (GenerateIndex(3) == 0) {
-        rows[row][field.name()] = GenerateValue(field.type());
-        updates.name_mask |= ComputeNameMask(
-            MakeRecord({{field.name(), rows[row][field.name()]}}));
-        if (GenerateIndex(5) == 0) rows[row].erase(field.name());
-        table->AddVersion(row, 1, MakeRecord(rows[row]));
-        ++updates.row_count;
+    constexpr LogIndex kResultIndex = 5;
+    UpdatedColumns result;
+    UpdatedColumns updates;
+    std::vector<AttributeMap> updated_rows = rows;
+    for (LogIndex index = 1; index <= kResultIndex + 2; ++index) {
+      const bool is_by_filter = index % 2 == 0;
+      std::vector<uint64_t> mask(GetMaskWordCount(rows.size()));
+      std::shared_ptr<std::string> patch;
+      AttributeMap values;
+      for (size_t row = 0; row < rows.size(); ++row) {
+        if (patch == nullptr || !is_by_filter) {
+          values = {{field.name(), GenerateValue(field.type())}};
+          const std::string record = MakeRecord(values);
+          if (GenerateIndex(5) == 0) values.clear();
+          patch = std::make_shared<std::string>(
+              values.empty() ? CreatePatch(record, "") : record);
+        }
+        if (GenerateIndex(row_stride) > 0) continue;
+        updated_rows[row].erase(field.name());
+        updated_rows[row].insert(values.begin(), values.end());
+        mask[row / kMaskWordRowCount] |= uint64_t{1} << row % kMaskWordRowCount;
+        if (!is_by_filter) {
+          updates.PatchRow(row, rows.size(), index, *patch, patch);
+        }
       }
-      if (GenerateIndex(4) == 0) {
-        table->AddVersion(row, 2, MakeRecord(GenerateRow()));
-      }
+      if (is_by_filter) updates.PatchMarkedRows(mask, index, *patch, patch);
+      if (index != kResultIndex) continue;
+      result = updates;
+      rows = updated_rows;
     }
-    return updates;
+    return result;
   }
 
   FilterExpression GenerateFilter(size_t depth) {
@@ -191,12 +207,19 @@ TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
   for (size_t row = 0; row < rows.size(); ++row) {
     ASSERT_EQ(columns.GetRecord(row), records[row]);
   }
-  UpdatedRecords updates;
-  for (int trial = 0; trial < 600; ++trial) {
-    if (trial == 300) {
-      updates = UpdateRows(
-          schema_[static_cast<int>(GetParam() % schema_.size())], rows);
+  const std::vector<AttributeMap> stored_rows = rows;
+  UpdatedColumns updates;
+  for (int trial = 0; trial < 900; ++trial) {
+    // With few updates, a selective filter still marks its candidates.
+    if (trial == 300 || trial == 600) {
+      rows = stored_rows;
+      updates =
+          UpdateRows(schema_[static_cast<int>(GetParam() % schema_.size())],
+                     /*row_stride=*/trial == 300 ? 3 : 400, rows);
       std::ranges::transform(rows, records.begin(), MakeRecord);
+      for (size_t row = 0; row < rows.size(); ++row) {
+        ASSERT_EQ(updates.GetRecord(columns, row), records[row]);
+      }
     }
     const FilterExpression expression = GenerateFilter(3);
     ASSERT_OK_AND_ASSIGN(const proto::Filter filter,

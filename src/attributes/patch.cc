@@ -1,7 +1,6 @@
 #include "attributes/patch.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 #include <vector>
 
@@ -12,34 +11,43 @@ bool IsRemoval(const Attribute& attribute) {
   return attribute.type == proto::ATTRIBUTE_BOOL && attribute.key.empty();
 }
 
-// Merges two sequences that are ordered by name. `patch` wins.
-std::string MergeAttributes(std::string_view record, std::string_view patch,
-                            bool keeps_removals) {
-  std::string merged;
-  merged.reserve(record.size());
+// Calls `visit` for the union of two sequences that are ordered by name.
+// `patch` wins.
+template <typename Visit>
+void VisitMergedAttributes(std::string_view record, std::string_view patch,
+                           bool keeps_removals, Visit visit) {
   std::optional<Attribute> stored = TakeAttribute(record);
   std::optional<Attribute> changed = TakeAttribute(patch);
   while (stored.has_value() || changed.has_value()) {
     if (stored.has_value() &&
         (!changed.has_value() || stored->name < changed->name)) {
-      AppendAttribute(*stored, merged);
+      visit(*stored);
       stored = TakeAttribute(record);
     } else if (changed.has_value()) {
-      if (keeps_removals || !IsRemoval(*changed)) {
-        AppendAttribute(*changed, merged);
-      }
+      if (keeps_removals || !IsRemoval(*changed)) visit(*changed);
       if (stored.has_value() && stored->name == changed->name) {
         stored = TakeAttribute(record);
       }
       changed = TakeAttribute(patch);
     }
   }
+}
+
+std::string MergeAttributes(std::string_view record, std::string_view patch,
+                            bool keeps_removals) {
+  std::string merged;
+  merged.reserve(std::max(record.size(), patch.size()));
+  VisitMergedAttributes(
+      record, patch, keeps_removals,
+      [&](const Attribute& attribute) { AppendAttribute(attribute, merged); });
   return merged;
 }
 
-uint64_t GetNameBit(std::string_view name) {
-  constexpr size_t kBitCount = 64;
-  return uint64_t{1} << (std::hash<std::string_view>()(name) % kBitCount);
+// Returns whether `change`, an attribute of a patch, differs from `current`.
+bool ChangesValue(const std::optional<Attribute>& current,
+                  const Attribute& change) {
+  if (!current.has_value()) return !IsRemoval(change);
+  return current->type != change.type || current->key != change.key;
 }
 
 }  // namespace
@@ -91,23 +99,59 @@ std::optional<std::string> ApplyPatch(std::string_view record,
   return merged;
 }
 
-uint64_t ComputeNameMask(std::string_view patch) {
-  uint64_t mask = 0;
-  while (const std::optional<Attribute> attribute = TakeAttribute(patch)) {
-    mask |= GetNameBit(attribute->name);
-  }
-  return mask;
+std::string CombinePatches(std::span<const std::string_view> patches) {
+  if (patches.size() <= 1) return std::string(GetAttributeRecord(patches, 0));
+  // Halving copies each attribute a logarithmic number of times.
+  const size_t half = patches.size() / 2;
+  return MergeAttributes(CombinePatches(patches.first(half)),
+                         CombinePatches(patches.subspan(half)),
+                         /*keeps_removals=*/true);
 }
 
-uint64_t ComputeNameMask(const proto::Filter& filter) {
-  if (filter.kind() == proto::Filter::COMPARISON) {
-    return GetNameBit(filter.field());
+std::string CreatePatch(std::string_view record, std::string_view target) {
+  std::string patch;
+  VisitMergedAttributes(
+      record, target, /*keeps_removals=*/true, [&](const Attribute& attribute) {
+        if (!FindAttribute(target, attribute.name).has_value()) {
+          AppendAttribute({attribute.name, proto::ATTRIBUTE_BOOL, ""}, patch);
+        } else if (ChangesValue(FindAttribute(record, attribute.name),
+                                attribute)) {
+          AppendAttribute(attribute, patch);
+        }
+      });
+  return patch;
+}
+
+std::optional<Attribute> PatchedRecord::FindAttribute(
+    std::string_view name) const {
+  const std::optional<Attribute> changed =
+      patch.empty() ? std::nullopt : sivf::FindAttribute(patch, name);
+  if (!changed.has_value()) return sivf::FindAttribute(stored, name);
+  return IsRemoval(*changed) ? std::nullopt : changed;
+}
+
+bool PatchedRecord::IsChangedBy(std::string_view later_patch) const {
+  while (const std::optional<Attribute> change = TakeAttribute(later_patch)) {
+    if (ChangesValue(FindAttribute(change->name), *change)) return true;
   }
-  uint64_t mask = 0;
-  for (const proto::Filter& operand : filter.operands()) {
-    mask |= ComputeNameMask(operand);
-  }
-  return mask;
+  return false;
+}
+
+std::string PatchedRecord::CopyRecord() const {
+  return patch.empty()
+             ? std::string(stored)
+             : MergeAttributes(stored, patch, /*keeps_removals=*/false);
+}
+
+size_t PatchedRecord::CountBytes() const {
+  if (patch.empty()) return stored.size();
+  size_t byte_count = 0;
+  VisitMergedAttributes(
+      stored, patch, /*keeps_removals=*/false, [&](const Attribute& attribute) {
+        byte_count += kAttributeHeaderBytes + attribute.name.size() +
+                      attribute.key.size();
+      });
+  return byte_count;
 }
 
 }  // namespace sivf

@@ -3,8 +3,9 @@
 
 #pragma once
 
-#include <cstdint>
+#include <cstddef>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -24,9 +25,26 @@ absl::Status NormalizePatch(const AttributeSchema& schema, std::string& patch);
 std::optional<std::string> ApplyPatch(std::string_view record,
                                       std::string_view patch);
 
-// Return a Bloom filter of the attribute names. If the results for a patch and
-// a filter share no bit, the patch does not change whether a row matches.
-uint64_t ComputeNameMask(std::string_view patch);
-uint64_t ComputeNameMask(const proto::Filter& filter);
+// Returns one patch with the effect of the normalized `patches` in their order.
+std::string CombinePatches(std::span<const std::string_view> patches);
+
+// Returns the least patch that turns the normalized `record` into `target`.
+std::string CreatePatch(std::string_view record, std::string_view target);
+
+// A normalized record as a stored one and a patch, neither of which it owns.
+struct PatchedRecord {
+  std::optional<Attribute> FindAttribute(std::string_view name) const;
+
+  // Returns whether the normalized `later_patch` would change a value.
+  bool IsChangedBy(std::string_view later_patch) const;
+
+  std::string CopyRecord() const;
+
+  // Returns the size of the result of CopyRecord.
+  size_t CountBytes() const;
+
+  std::string_view stored;
+  std::string_view patch;
+};
 
 }  // namespace sivf

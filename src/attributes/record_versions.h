@@ -1,26 +1,22 @@
-// The attribute records that updates have given to rows, by log index. One
-// thread adds versions, while any number read those up to their snapshot.
+// The patches that updates have given to a tail row, by log index. One thread
+// adds versions, while any number read those up to their snapshot.
 
 #pragma once
 
 #include <atomic>
 #include <cstddef>
-#include <cstdint>
-#include <memory>
 #include <string>
+#include <string_view>
 #include <utility>
-#include <vector>
 
-#include "attributes/row_mask.h"
 #include "base/types.h"
 
 namespace sivf {
 
-// The versions of one row.
 class RecordVersions {
  public:
-  // The memory of a version besides its record.
-  static constexpr size_t kOverheadBytes = 80;
+  // The memory of a version besides its patch.
+  static constexpr size_t kOverheadBytes = 64;
 
   RecordVersions() = default;
   RecordVersions(const RecordVersions&) = delete;
@@ -32,66 +28,40 @@ class RecordVersions {
     }
   }
 
-  // Requires that `index` is at least that of the previous version.
-  void AddVersion(LogIndex index, std::string record) {
-    latest_.store(new Version{index, std::move(record), latest_.load()},
+  // `patch` includes those of the earlier versions. Requires that `index` is at
+  // least that of the previous version.
+  void AddVersion(LogIndex index, std::string patch) {
+    latest_.store(new Version{index, std::move(patch), latest_.load()},
                   std::memory_order_release);
   }
 
-  // Returns the last record up to `index`, or null if there is none.
-  const std::string* FindRecord(LogIndex index) const {
+  // Returns the last patch up to `index`, or an empty one.
+  std::string_view FindPatch(LogIndex index) const {
     const Version* version = latest_.load(std::memory_order_acquire);
     while (version != nullptr && version->index > index) {
       version = version->previous;
     }
-    return version == nullptr ? nullptr : &version->record;
+    return version == nullptr ? std::string_view() : version->patch;
+  }
+
+  // Returns the memory of all versions, in time linear in their number.
+  size_t CountBytes() const {
+    size_t byte_count = 0;
+    for (const Version* version = latest_.load(); version != nullptr;
+         version = version->previous) {
+      byte_count += kOverheadBytes + version->patch.size();
+    }
+    return byte_count;
   }
 
  private:
   struct Version {
     LogIndex index;
-    std::string record;
+    std::string patch;
     const Version* previous;
   };
 
   std::atomic<const Version*> latest_ = nullptr;
-};
-
-// The versions of a segment's rows.
-class RecordVersionTable {
- public:
-  explicit RecordVersionTable(size_t row_count)
-      : rows_(row_count), mask_(GetMaskWordCount(row_count)) {}
-
-  // Returns whether it is the row's first version.
-  bool AddVersion(size_t row, LogIndex index, std::string record) {
-    rows_[row].AddVersion(index, std::move(record));
-    const uint64_t bit = uint64_t{1} << (row % kMaskWordRowCount);
-    return (mask_[row / kMaskWordRowCount].fetch_or(bit) & bit) == 0;
-  }
-
-  const std::string* FindRecord(size_t row, LogIndex index) const {
-    return rows_[row].FindRecord(index);
-  }
-
-  // Returns a word of the mask of the rows that have a version at any index.
-  uint64_t GetMaskWord(size_t word_index) const { return mask_[word_index]; }
-
- private:
-  std::vector<RecordVersions> rows_;
-  std::vector<std::atomic<uint64_t>> mask_;
-};
-
-// The records that replace those of a segment's columns at one log index.
-struct UpdatedRecords {
-  const std::string* FindRecord(size_t row) const {
-    return table == nullptr ? nullptr : table->FindRecord(row, index);
-  }
-
-  std::shared_ptr<const RecordVersionTable> table;  // Null if there is none.
-  LogIndex index = 0;
-  size_t row_count = 0;
-  uint64_t name_mask = 0;  // ComputeNameMask of their patches.
 };
 
 }  // namespace sivf

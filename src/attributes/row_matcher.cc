@@ -6,7 +6,6 @@
 #include <cstring>
 
 #include "attributes/filter.h"
-#include "attributes/patch.h"
 #include "kernels/instruction_set.h"
 
 namespace sivf {
@@ -64,21 +63,12 @@ struct RowMatcher::MaskBlock {
 
 RowMatcher::RowMatcher(const proto::Filter& filter,
                        const AttributeColumns& columns, size_t row_count,
-                       const UpdatedRecords& updates)
-    : root_(BindClause(filter, columns, row_count)) {
+                       const UpdatedColumns& updates)
+    : root_(BindClause(filter, columns, row_count, updates)) {
   const size_t word_count = GetMaskWordCount(row_count);
   if (root_.max_match_count * kMinRowsPerCandidate <= row_count) {
     candidates_.resize(word_count);
     do_candidates_match_ = MarkCandidates(root_);
-  }
-  if (updates.table != nullptr &&
-      (updates.name_mask & ComputeNameMask(filter)) != 0) {
-    updates_ = updates;
-    filter_ = std::make_unique<const proto::Filter>(filter);
-    root_.max_match_count =
-        std::min(row_count, root_.max_match_count + updates.row_count);
-    BindUnaffectedClauses(filter, columns, row_count);
-    do_candidates_match_ = false;
   }
   if (do_candidates_match_) return;
   matches_ = std::make_unique_for_overwrite<uint64_t[]>(word_count);
@@ -88,11 +78,16 @@ RowMatcher::RowMatcher(const proto::Filter& filter,
 
 RowMatcher::Clause RowMatcher::BindClause(const proto::Filter& filter,
                                           const AttributeColumns& columns,
-                                          size_t row_count) {
+                                          size_t row_count,
+                                          const UpdatedColumns& updates) {
   Clause clause = {.clause_kind = filter.kind()};
   if (filter.kind() == proto::Filter::COMPARISON) {
     clause.column = columns.FindColumn(filter.field());
     if (clause.column != nullptr) BindComparison(filter, clause);
+    if (updates.FindColumn(filter.field()) != nullptr) {
+      clause.updates = std::make_shared<UpdatedComparison>(filter, updates);
+      clause.max_match_count += updates.GetMaxRowCount();
+    }
     // Several elements of one array may match.
     clause.max_match_count = std::min(clause.max_match_count, row_count);
     return clause;
@@ -100,7 +95,7 @@ RowMatcher::Clause RowMatcher::BindClause(const proto::Filter& filter,
   std::vector<Clause>& operands = clause.operand_clauses;
   size_t total_count = 0;
   for (const proto::Filter& operand : filter.operands()) {
-    operands.push_back(BindClause(operand, columns, row_count));
+    operands.push_back(BindClause(operand, columns, row_count, updates));
     total_count += operands.back().max_match_count;
   }
   // The most selective operand of an AND supplies its candidates.
@@ -131,19 +126,6 @@ void RowMatcher::BindComparison(const proto::Filter& filter, Clause& clause) {
   }
 }
 
-void RowMatcher::BindUnaffectedClauses(const proto::Filter& filter,
-                                       const AttributeColumns& columns,
-                                       size_t row_count) {
-  if ((updates_.name_mask & ComputeNameMask(filter)) == 0) {
-    unaffected_root_.operand_clauses.push_back(
-        BindClause(filter, columns, row_count));
-  } else if (filter.kind() == proto::Filter::AND) {
-    for (const proto::Filter& operand : filter.operands()) {
-      BindUnaffectedClauses(operand, columns, row_count);
-    }
-  }
-}
-
 // The bound on the root's matches excludes a NOT and an empty AND.
 bool RowMatcher::MarkCandidates(const Clause& clause) {
   if (clause.kind() == proto::Filter::AND) {
@@ -156,11 +138,29 @@ bool RowMatcher::MarkCandidates(const Clause& clause) {
                                               << (row % kMaskWordRowCount);
     }
   }
+  if (clause.updates != nullptr) {
+    for (size_t i = 0; i < candidates_.size(); ++i) {
+      candidates_[i] |= clause.updates->GetColumn().GetMaskWord(i);
+    }
+    return false;
+  }
   bool do_all_match = true;
   for (const Clause& operand : clause.operands()) {
     do_all_match = MarkCandidates(operand) && do_all_match;
   }
   return do_all_match;
+}
+
+RowMatcher::MaskBlock RowMatcher::CompareValues(const Clause& clause,
+                                                size_t first_word_index,
+                                                const MaskBlock& rows) {
+  MaskBlock matches = CompareCodes(clause, first_word_index, rows);
+  if (clause.updates == nullptr) return matches;
+  for (size_t i = 0; i < MaskBlock::kWordCount; ++i) {
+    matches.words[i] = clause.updates->CorrectMatches(
+        first_word_index + i, rows.words[i], matches.words[i]);
+  }
+  return matches;
 }
 
 RowMatcher::MaskBlock RowMatcher::CompareCodes(const Clause& clause,
@@ -257,49 +257,14 @@ void RowMatcher::EvaluateWords(size_t begin, size_t end) const {
     rows.words[i - first] = candidates_.empty() ? ~uint64_t{0} : candidates_[i];
   }
   const auto compare = [first](const Clause& clause, const MaskBlock& bits) {
-    return CompareCodes(clause, first, bits);
+    return CompareValues(clause, first, bits);
   };
-  MaskBlock matches = EvaluateFilter(root_, rows, compare);
-  if (filter_ != nullptr) {
-    for (size_t i = begin; i < end; ++i) {
-      rows.words[i - first] = updates_.table->GetMaskWord(i);
-    }
-    MatchUpdatedRows(first, EvaluateFilter(unaffected_root_, rows, compare),
-                     matches);
-  }
+  const MaskBlock matches = EvaluateFilter(root_, rows, compare);
   for (size_t i = begin; i < end; ++i) {
     std::atomic_ref(matches_[i])
         .store(matches.words[i - first], std::memory_order_relaxed);
   }
   evaluated |= required;
-}
-
-void RowMatcher::MatchUpdatedRows(size_t first_word_index,
-                                  const MaskBlock& rows,
-                                  MaskBlock& matches) const {
-  // A record is behind three dependent cache misses. Finding all records before
-  // reading any lets the misses of different rows overlap.
-  constexpr size_t kRowCount = MaskBlock::kWordCount * kMaskWordRowCount;
-  std::array<uint16_t, kRowCount> offsets;
-  size_t count = 0;
-  for (size_t i = 0; i < MaskBlock::kWordCount; ++i) {
-    for (uint64_t bits = rows.words[i]; bits != 0; bits &= bits - 1) {
-      offsets[count++] = (i * kMaskWordRowCount) + std::countr_zero(bits);
-    }
-  }
-  std::array<const std::string*, kRowCount> records;
-  for (size_t i = 0; i < count; ++i) {
-    records[i] = updates_.FindRecord((first_word_index * kMaskWordRowCount) +
-                                     offsets[i]);
-    if (records[i] != nullptr) __builtin_prefetch(records[i]->data());
-  }
-  for (size_t i = 0; i < count; ++i) {
-    if (records[i] == nullptr) continue;
-    const size_t shift = offsets[i] % kMaskWordRowCount;
-    const uint64_t is_match = MatchesFilter(*filter_, *records[i]) ? 1 : 0;
-    uint64_t& word = matches.words[offsets[i] / kMaskWordRowCount];
-    word = (word & ~(uint64_t{1} << shift)) | (is_match << shift);
-  }
 }
 
 size_t RowMatcher::MarkRows(size_t begin, size_t end, uint64_t* mask) const {

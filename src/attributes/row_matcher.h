@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "attributes/columns.h"
-#include "attributes/record_versions.h"
+#include "attributes/updated_columns.h"
 
 namespace sivf {
 
@@ -20,7 +20,7 @@ class RowMatcher {
  public:
   // Retains `columns`, which have `row_count` rows. `updates` replace theirs.
   RowMatcher(const proto::Filter& filter, const AttributeColumns& columns,
-             size_t row_count, const UpdatedRecords& updates = {});
+             size_t row_count, const UpdatedColumns& updates = {});
 
   // Returns an upper bound on the number of matching rows.
   size_t GetMaxMatchCount() const { return root_.max_match_count; }
@@ -51,15 +51,18 @@ class RowMatcher {
     std::vector<CodeRange> ranges;  // Ascending, disjoint and non-empty.
     size_t code_count = 0;          // In `ranges`.
     size_t max_match_count = 0;
+    // Null unless an update names the field of a comparison.
+    std::shared_ptr<const UpdatedComparison> updates;
   };
 
   static Clause BindClause(const proto::Filter& filter,
-                           const AttributeColumns& columns, size_t row_count);
+                           const AttributeColumns& columns, size_t row_count,
+                           const UpdatedColumns& updates);
   static void BindComparison(const proto::Filter& filter, Clause& clause);
-  // Adds to `unaffected_root_` the conjuncts of `filter` that no update names.
-  void BindUnaffectedClauses(const proto::Filter& filter,
-                             const AttributeColumns& columns, size_t row_count);
-  // Returns the bits of `rows` whose code satisfies `clause`.
+  // Returns the bits of `rows` whose value satisfies `clause`.
+  static MaskBlock CompareValues(const Clause& clause, size_t first_word_index,
+                                 const MaskBlock& rows);
+  // The same for the stored values.
   static MaskBlock CompareCodes(const Clause& clause, size_t first_word_index,
                                 const MaskBlock& rows);
   // The same for an array column, from its inverted index.
@@ -71,16 +74,8 @@ class RowMatcher {
   bool MarkCandidates(const Clause& clause);
   // Fills the words [begin, end) of `matches_`, which are in one MaskBlock.
   void EvaluateWords(size_t begin, size_t end) const;
-  // Corrects the bits in `matches` of those `rows` that have an updated record.
-  void MatchUpdatedRows(size_t first_word_index, const MaskBlock& rows,
-                        MaskBlock& matches) const;
 
   Clause root_;
-  // These three are set only if an update names a field of the filter.
-  UpdatedRecords updates_;
-  std::unique_ptr<const proto::Filter> filter_;
-  // Every match satisfies it, and the columns decide it for updated rows too.
-  Clause unaffected_root_ = {.clause_kind = proto::Filter::AND};
   std::vector<uint64_t> candidates_;  // Empty if every row is one.
   bool do_candidates_match_ = false;
   // Unless the candidates match: a row mask, and for each of its blocks a mask

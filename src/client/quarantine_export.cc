@@ -268,9 +268,11 @@ class Exporter {
 
   absl::Status VisitSnapshotRows(const Snapshot& snapshot,
                                  const RowVisitor& visit) {
-    snapshot.tail.VisitRowsWithAttributes(
-        [&](RowId id, LogIndex /*index*/, std::span<const float> vector,
-            std::string_view attributes) { visit(id, vector, attributes); });
+    snapshot.tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
+                                              std::span<const float> vector,
+                                              const PatchedRecord& record) {
+      visit(id, vector, record.CopyRecord());
+    });
     for (const proto::SegmentInfo& info : snapshot.manifest->segments()) {
       absl::StatusOr<LiveSegment> live =
           OpenSegment(info, snapshot.manifest->settings().dimension());

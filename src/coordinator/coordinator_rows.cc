@@ -12,6 +12,7 @@
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
 #include "coordinator/snapshot_reads.h"
+#include "metadata/snapshot_memory.h"
 #include "metadata/state_limits.h"
 #include "rpc/serialization.h"
 
@@ -26,12 +27,18 @@ const proto::CollectionSettings& GetSettings(const Collection& collection) {
 constexpr size_t kMaxInlineValueCount = size_t{1} << 18;
 constexpr size_t kMaxInlinePatchCount = 256;
 
-absl::StatusOr<std::string> EncodeWrite(
-    const proto::CollectionSettings& settings, proto::Command command,
-    const RequestVectors& vectors, const EditRequest* edit) {
+// Sets `growth_bytes` to the EstimateTailGrowth of `edit`, if any.
+absl::StatusOr<std::string> EncodeWrite(const Snapshot& snapshot,
+                                        proto::Command command,
+                                        const RequestVectors& vectors,
+                                        const EditRequest* edit,
+                                        uint64_t& growth_bytes) {
+  const proto::CollectionSettings& settings = snapshot.manifest->settings();
   if (edit != nullptr) {
     SIVF_ASSIGN_OR_RETURN(*command.mutable_write_rows()->mutable_edit(),
                           CompileEdit(settings.attributes(), *edit));
+    growth_bytes =
+        EstimateTailGrowth(snapshot.tail, command.write_rows().edit());
     return SerializeMessage(command);
   }
   SIVF_RETURN_IF_ERROR(CheckVectors(settings, vectors));
@@ -67,16 +74,16 @@ Service::Result<T> ConfirmRefusal(Collection& collection,
 
 // Exempts a write that adds no rows because its session answers it, such as the
 // retry of an applied write.
-Task<absl::Status> CheckTailBudget(TailBudget& tail_budget,
-                                   Collection& collection,
-                                   const proto::WriteRows& write,
-                                   uint64_t added_bytes,
-                                   MonotonicTime deadline) {
-  const absl::Status status = tail_budget.AdmitUpsert(collection, added_bytes);
-  if (status.ok() || write.session_id() == 0) co_return status;
+Task<absl::StatusOr<std::shared_ptr<const TailBudget::Growth>>> CheckTailBudget(
+    TailBudget& tail_budget, Collection& collection,
+    const proto::WriteRows& write, uint64_t request_bytes,
+    uint64_t growth_bytes, MonotonicTime deadline) {
+  auto growth = tail_budget.AdmitWrite(collection, request_bytes, growth_bytes);
+  if (growth.ok() || write.session_id() == 0) co_return growth;
   const bool is_answered = co_await collection.IsAnsweredBySession(
       write.session_id(), write.sequence_number(), deadline);
-  co_return is_answered ? absl::OkStatus() : status;
+  if (is_answered) co_return nullptr;
+  co_return growth;
 }
 
 uint64_t CountUpsertBytes(const RequestVectors& vectors) {
@@ -109,8 +116,10 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
   }
   if (!vectors.values.empty()) {
     SIVF_CO_RETURN_IF_ERROR(
-        co_await CheckTailBudget(tail_budget, collection, command.write_rows(),
-                                 CountUpsertBytes(vectors), deadline));
+        (co_await CheckTailBudget(tail_budget, collection, command.write_rows(),
+                                  CountUpsertBytes(vectors), /*growth_bytes=*/0,
+                                  deadline))
+            .status());
   }
   const auto manifest = collection.GetLatestSnapshot().manifest;
   const DiskPriority priority = GetDiskPriority(command);
@@ -120,8 +129,11 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
         CountRetainedChanges(collection.GetLatestSnapshot()),
         GetMaxChangeCount(*manifest)));
   }
+  uint64_t growth_bytes = 0;
+  Snapshot snapshot = collection.GetLatestSnapshot();
   const auto encode = [&] {
-    return EncodeWrite(manifest->settings(), command, vectors, edit);
+    return EncodeWrite(std::exchange(snapshot, {}), command, vectors, edit,
+                       growth_bytes);
   };
   const bool is_large =
       vectors.values.size() > kMaxInlineValueCount ||
@@ -131,6 +143,13 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
       std::string payload,
       is_large ? co_await RunOn(context.loop, context.disk_executor, encode)
                : encode());
+  std::shared_ptr<const TailBudget::Growth> growth;
+  if (edit != nullptr && !edit->patches.empty()) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        growth,
+        co_await CheckTailBudget(tail_budget, collection, command.write_rows(),
+                                 payload.size(), growth_bytes, deadline));
+  }
   co_return co_await collection.GetLog().AppendWithPriority(std::move(payload),
                                                             priority, deadline);
 }

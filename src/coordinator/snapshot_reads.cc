@@ -63,7 +63,7 @@ Task<absl::Status> VisitTailMatches(TailPassQueue& tail_passes,
     if (!filter.ok()) return;
     tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
                                      std::span<const float> /*vector*/,
-                                     std::string_view record) {
+                                     const PatchedRecord& record) {
       if (id >= min_id &&
           (filter_bytes.empty() || MatchesFilter(*filter, record))) {
         visit(id);
@@ -118,7 +118,7 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
   struct RowBytes {
     bool is_found = false;
     std::string_view vector;
-    std::string_view attribute_record;
+    PatchedRecord attribute_record;
   };
   absl::flat_hash_map<RowId, RowBytes> requested_rows;
   std::vector<RowId> segment_row_ids;
@@ -126,7 +126,7 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
     for (const RowId id : ids) requested_rows[id];
     scope.snapshot.tail.VisitRowsWithAttributes(
         [&](RowId id, LogIndex /*index*/, std::span<const float> vector,
-            std::string_view attribute_record) {
+            const PatchedRecord& attribute_record) {
           const auto found = requested_rows.find(id);
           if (found == requested_rows.end()) return;
           found->second = {true, includes_vectors ? ViewAsBytes(vector) : "",
@@ -168,8 +168,9 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
     }
     for (int i = 0; i < rows.ids_size(); ++i) {
       requested_rows[rows.ids(i)] = {
-          true, bytes.substr(i * row_bytes, row_bytes),
-          GetAttributeRecord(rows.attribute_records(), i)};
+          true,
+          bytes.substr(i * row_bytes, row_bytes),
+          {GetAttributeRecord(rows.attribute_records(), i)}};
     }
   }
   co_await RunOn(context.loop, context.executor, [&] {
@@ -177,7 +178,7 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
       const RowBytes& row = requested_rows[id];
       if (!row.is_found) continue;
       found_rows.AppendRow(id, CopyFromBytes<float>(row.vector),
-                           row.attribute_record);
+                           row.attribute_record.CopyRecord());
     }
   });
   co_return found_rows;

@@ -5,6 +5,7 @@
 
 #include "base/state_version.h"
 #include "metadata/collection_state.h"
+#include "metadata/snapshot_memory.h"
 #include "rpc/rpc.h"
 
 namespace sivf {
@@ -69,7 +70,13 @@ Collection::Collection(EventLoop& loop, Executor& executor,
   snapshots_.front().snapshot.collection_id = id_;
 }
 
-Collection::~Collection() = default;
+Collection::~Collection() { tail_memory_->byte_count -= tail_bytes_; }
+
+void Collection::SetTailMemory(std::shared_ptr<TailMemory> memory) {
+  tail_memory_->byte_count -= tail_bytes_;
+  tail_memory_ = std::move(memory);
+  tail_memory_->byte_count += tail_bytes_;
+}
 
 const Snapshot& Collection::GetLatestSnapshot() const {
   return snapshots_.back().snapshot;
@@ -147,9 +154,7 @@ Collection::GetRetainedManifests() {
 
 uint64_t Collection::EstimateTailBytes() {
   ExpireSnapshots();
-  return GetLatestSnapshot().tail.GetStoredByteCount() +
-         snapshots_.back().released_tail_bytes -
-         snapshots_.front().released_tail_bytes;
+  return tail_bytes_;
 }
 
 Task<bool> Collection::IsAnsweredBySession(uint64_t session_id,
@@ -205,7 +210,7 @@ void Collection::Close() {
 Task<absl::Status> Collection::ApplyEntry(LogIndex index,
                                           const std::string& payload) {
   // A checkpoint may have replaced `state_`.
-  state_->SetMaxRemovedTailBytes(max_removed_tail_bytes_);
+  state_->SetMaxRemovedTailBytes(tail_memory_->max_removed_bytes);
   if (payload.size() > kMaxInlinePayloadBytes) {
     co_return co_await ApplyOffLoop([&](CollectionState& state) {
       return ApplyParsedCommand(state, index,
@@ -292,27 +297,42 @@ void Collection::PublishSnapshot() {
     UpdateSnapshotPins(snapshot, pins_);
     manifest_changed_.NotifyAll();
   }
-  const TailSnapshot& previous = GetLatestSnapshot().tail;
-  const uint64_t released_tail_bytes =
-      snapshots_.back().released_tail_bytes +
-      (previous.GetStoredByteCount() *
-       previous.CountUnsharedRows(snapshot.tail) /
-       std::max<size_t>(previous.GetStoredRowCount(), 1));
-  snapshots_.push_back(
-      {std::move(snapshot), loop_.GetTime(), released_tail_bytes});
+  const uint64_t released_bytes =
+      snapshots_.back().released_bytes +
+      EstimateUnsharedBytes(GetLatestSnapshot(), snapshot);
+  snapshots_.push_back({std::move(snapshot), loop_.GetTime(), released_bytes});
   ExpireSnapshots();
 }
 
 void Collection::ExpireSnapshots() {
   const MonotonicTime min_replace_time = loop_.GetTime() - kSnapshotRetention;
-  while (snapshots_.size() > 1 && snapshots_[1].apply_time < min_replace_time) {
+  while (true) {
+    // Its own snapshots weigh more, so one collection leaves room for others.
+    const uint64_t retained_bytes = CountTailBytes();
+    const bool exceeds_limit =
+        retained_bytes > 0 && tail_memory_->byte_count + (retained_bytes / 2) >
+                                  tail_memory_->max_bytes;
+    if (snapshots_.size() == 1 ||
+        (snapshots_[1].apply_time >= min_replace_time && !exceeds_limit)) {
+      return;
+    }
     Snapshot& expired = snapshots_.front().snapshot;
-    // The last snapshot before a commit owns what the commit has replaced.
-    if (expired.manifest != snapshots_[1].snapshot.manifest) {
+    // The last snapshot before a commit owns what the commit has replaced. At
+    // the limit, the memory must be free before the next entry takes more.
+    if (expired.manifest != snapshots_[1].snapshot.manifest && !exceeds_limit) {
       executor_.Submit([snapshot = std::move(expired)] {});
     }
     snapshots_.pop_front();
   }
+}
+
+uint64_t Collection::CountTailBytes() {
+  const uint64_t retained_bytes =
+      snapshots_.back().released_bytes - snapshots_.front().released_bytes;
+  tail_memory_->byte_count -= tail_bytes_;
+  tail_bytes_ = GetLatestSnapshot().tail.GetStoredByteCount() + retained_bytes;
+  tail_memory_->byte_count += tail_bytes_;
+  return retained_bytes;
 }
 
 }  // namespace sivf

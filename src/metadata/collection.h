@@ -23,6 +23,16 @@ DiskPriority GetDiskPriority(const proto::Command& command);
 
 class CollectionState;
 
+// The memory of the tails of all collections on one node.
+struct TailMemory {
+  // See CollectionState::SetMaxRemovedTailBytes.
+  uint64_t max_removed_bytes = UINT64_MAX;
+  // Beyond it, replaced snapshots expire early. No admission bounds those of a
+  // replay, which applies minutes of writes within kSnapshotRetention.
+  uint64_t max_bytes = UINT64_MAX;
+  uint64_t byte_count = 0;
+};
+
 // One node's view of a collection: its log and the recent snapshots. Use it on
 // the event loop, and hold a shared_ptr to it while awaiting its tasks.
 class Collection final : public std::enable_shared_from_this<Collection>,
@@ -73,8 +83,8 @@ class Collection final : public std::enable_shared_from_this<Collection>,
 
   const SnapshotPins& GetPins() const { return pins_; }
 
-  // Returns about how much memory the tail occupies, with the replaced rows and
-  // the earlier tails that the retained snapshots hold.
+  // Returns about how much memory the tail occupies with its replaced rows and
+  // record versions, and what only the retained snapshots hold.
   uint64_t EstimateTailBytes();
 
   // Returns whether the session table would answer this write without applying
@@ -82,10 +92,8 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   Task<bool> IsAnsweredBySession(uint64_t session_id, uint64_t sequence_number,
                                  MonotonicTime deadline);
 
-  // See CollectionState::SetMaxRemovedTailBytes.
-  void SetMaxRemovedTailBytes(uint64_t byte_count) {
-    max_removed_tail_bytes_ = byte_count;
-  }
+  // Counts EstimateTailBytes in `memory` from now on, and obeys its limits.
+  void SetTailMemory(std::shared_ptr<TailMemory> memory);
 
   // Returns the manifests of the pinned and leased snapshots, then those of the
   // retained ones, oldest first. Removes expired leases first, so a worker
@@ -115,8 +123,8 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   struct RetainedSnapshot {
     Snapshot snapshot;
     MonotonicTime apply_time;
-    // The total size of the rows that have left the tail up to this snapshot.
-    uint64_t released_tail_bytes = 0;
+    // The sum of EstimateUnsharedBytes for all snapshots before this one.
+    uint64_t released_bytes = 0;
   };
 
   Task<absl::Status> ApplyEntry(LogIndex index,
@@ -133,6 +141,8 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   const Snapshot* FindSnapshot(LogIndex index) const;
   void PublishSnapshot();
   void ExpireSnapshots();
+  // Updates `tail_bytes_`, and returns its part that replaced snapshots hold.
+  uint64_t CountTailBytes();
 
   EventLoop& loop_;
   Executor& executor_;
@@ -146,7 +156,8 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   SnapshotLeases leases_;
   Notifier manifest_changed_;
   MonotonicTime last_live_time_ = MonotonicTime::min();
-  uint64_t max_removed_tail_bytes_ = UINT64_MAX;
+  std::shared_ptr<TailMemory> tail_memory_ = std::make_shared<TailMemory>();
+  uint64_t tail_bytes_ = 0;  // This collection's part of `tail_memory_`.
   bool is_closed_ = false;
   bool has_fenced_earlier_process_ = false;
   std::shared_ptr<ReplicatedLog> log_;

@@ -364,7 +364,10 @@ absl::Status CollectionState::CommitEdit(const proto::Command& command) {
   for (const RowId id : commit.hidden_tail_ids()) {
     tail_->RemoveRow(id, tail_transaction_id, index_);
   }
-  if (commit.flush_tail()) tail_->DropRows(tail_transaction_id);
+  if (commit.flush_tail()) {
+    tail_->DropRows(tail_transaction_id);
+    compacted_version_bytes_ = 0;
+  }
   return absl::OkStatus();
 }
 
@@ -394,9 +397,12 @@ size_t CollectionState::GetMaxTailRowCount(size_t attribute_bytes) const {
 
 bool CollectionState::NeedsTailCompaction(size_t change_count) const {
   const TailSnapshot rows = tail_->GetSnapshot(index_);
-  if (tail_->GetVersionByteCount() > compacted_version_bytes_ +
-                                         rows.GetStoredByteCount() +
-                                         kMinCompactedVersionBytes) {
+  const size_t row_bytes =
+      rows.GetStoredByteCount() - rows.GetVersionByteCount();
+  if (rows.GetVersionByteCount() >
+      compacted_version_bytes_ +
+          std::min(row_bytes + kMinCompactedVersionBytes,
+                   std::max(row_bytes / 2, max_removed_tail_bytes_))) {
     return true;
   }
   const size_t live_count =
@@ -417,15 +423,15 @@ void CollectionState::CompactTail() {
   if (!NeedsTailCompaction(0)) return;
   const Snapshot snapshot = GetSnapshot();
   tail_ = CreateTail();
-  auto updated_rows = VisitTailVersions(
+  const auto updated_rows = VisitTailVersions(
       snapshot, [this](RowId id, LogIndex index, std::span<const float> row,
-                       std::string_view attribute_record) {
-        tail_->UpsertRow(id, row, index, attribute_record);
+                       const PatchedRecord& record) {
+        tail_->UpsertRow(id, row, index, record.CopyRecord());
       });
-  for (auto& [id, record] : updated_rows) {
-    tail_->SetAttributeRecord(id, std::move(record), index_);
+  for (const auto& [id, record] : updated_rows) {
+    tail_->SetAttributeRecord(id, record.CopyRecord(), index_);
   }
-  compacted_version_bytes_ = tail_->GetVersionByteCount();
+  compacted_version_bytes_ = tail_->GetSnapshot(index_).GetVersionByteCount();
 }
 
 std::unique_ptr<Tail> CollectionState::CreateTail() const {
@@ -456,16 +462,16 @@ CollectionState::CheckpointSerializer CollectionState::CaptureCheckpoint()
         snapshot.manifest->settings().dimension() * sizeof(float));
     const auto updated_rows = VisitTailVersions(
         snapshot, [&](RowId id, LogIndex index, std::span<const float> row,
-                      std::string_view attribute_record) {
+                      const PatchedRecord& record) {
           SetAttributeRecord(*checkpoint.mutable_tail_attribute_records(),
-                             checkpoint.tail_ids_size(), attribute_record);
+                             checkpoint.tail_ids_size(), record.CopyRecord());
           checkpoint.add_tail_ids(id);
           checkpoint.add_tail_indexes(index);
           checkpoint.mutable_tail_vectors()->append(ViewAsBytes(row));
         });
     for (const auto& [id, record] : updated_rows) {
       checkpoint.add_updated_tail_ids(id);
-      checkpoint.add_updated_tail_records(record);
+      checkpoint.add_updated_tail_records(record.CopyRecord());
     }
     for (const LoggedEdit& logged : snapshot.edits.GetEditsAfter(0)) {
       *checkpoint.add_edits() = *logged.edit;

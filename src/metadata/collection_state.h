@@ -47,8 +47,9 @@ class CollectionState {
 
   const SessionTable& GetSessions() const { return sessions_; }
 
-  // Compacts the tail earlier: once its removed rows exceed both `byte_count`
-  // and half of the live rows. No outcome depends on it, so nodes may differ.
+  // Compacts the tail earlier: once its removed rows or its record versions
+  // exceed both `byte_count` and half of the rows. No outcome depends on it, so
+  // nodes may differ.
   void SetMaxRemovedTailBytes(uint64_t byte_count) {
     max_removed_tail_bytes_ = byte_count;
   }
@@ -85,11 +86,11 @@ class CollectionState {
 
   // Calls `visit` for the live tail rows with their records as of the
   // transaction that locks the tail, which a flush reads, or else the latest.
-  // Returns the latest records that differ.
-  static std::vector<std::pair<RowId, std::string>> VisitTailVersions(
+  // Returns the latest records of the rows that were updated since.
+  static std::vector<std::pair<RowId, PatchedRecord>> VisitTailVersions(
       const Snapshot& snapshot,
       absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
-                             std::string_view)>
+                             const PatchedRecord&)>
           visit);
 
   absl::Status RestoreEdits(const proto::Checkpoint& checkpoint);

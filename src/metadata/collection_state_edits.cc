@@ -62,11 +62,25 @@ std::vector<std::pair<RowId, std::string_view>> SelectRows(
   if (!edit.has_filter()) return rows;
   tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
                                    std::span<const float> /*vector*/,
-                                   std::string_view record) {
+                                   const PatchedRecord& record) {
     if (!MatchesFilter(edit.filter(), record)) return;
     rows.emplace_back(id, GetAttributeRecord(edit.patches(), 0));
   });
   return rows;
+}
+
+// Adds one version per row, however often `edit` repeats its ID.
+void PatchRowsByIds(const proto::RowEdit& edit, LogIndex index, Tail& tail) {
+  std::vector<std::pair<RowId, int>> rows;
+  for (int i = 0; i < edit.ids_size(); ++i) rows.emplace_back(edit.ids(i), i);
+  std::ranges::sort(rows);
+  std::vector<std::string_view> patches;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    patches.push_back(edit.patches(rows[i].second));
+    if (i + 1 < rows.size() && rows[i + 1].first == rows[i].first) continue;
+    tail.PatchRow(rows[i].first, CombinePatches(patches), index);
+    patches.clear();
+  }
 }
 
 }  // namespace
@@ -96,14 +110,14 @@ absl::Status CollectionState::EditRows(const proto::WriteRows& write) {
   RaiseRecordBound(edit);
   for (const RowId id : superseded_ids) changes_.RecordChange(id, index_);
   first_write_index_ = std::min(first_write_index_, index_);
-  for (const auto& [id, patch] : rows) {
+  if (is_delete) {
     // The upsert of a tail row has superseded all other rows with its ID, so
     // the change history needs no entry.
-    if (is_delete) {
-      tail_->RemoveRow(id, index_, index_);
-    } else {
-      tail_->PatchRow(id, patch, index_);
-    }
+    for (const auto& [id, patch] : rows) tail_->RemoveRow(id, index_, index_);
+  } else if (edit.has_filter()) {
+    for (const auto& [id, patch] : rows) tail_->PatchRow(id, patch, index_);
+  } else if (tail.GetRowCount() > 0) {
+    PatchRowsByIds(edit, index_, *tail_);
   }
   if (retention_.GetMinEditIndex() != HistoryRetention::kUnneeded) {
     edits_.RecordEdit(edit, index_);
@@ -182,33 +196,33 @@ void CollectionState::RaiseRecordBound(const proto::RowEdit& edit) {
   SetManifest(AssembleManifest(std::move(contents)));
 }
 
-std::vector<std::pair<RowId, std::string>> CollectionState::VisitTailVersions(
+std::vector<std::pair<RowId, PatchedRecord>> CollectionState::VisitTailVersions(
     const Snapshot& snapshot,
     absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
-                           std::string_view)>
+                           const PatchedRecord&)>
         visit) {
   const auto& transactions = snapshot.manifest->transactions();
   const auto lock =
       std::ranges::find_if(transactions, &proto::Transaction::locks_tail);
-  std::vector<std::pair<RowId, std::string>> updated_rows;
+  std::vector<std::pair<RowId, PatchedRecord>> updated_rows;
   if (lock == transactions.end() ||
       snapshot.edits.GetEditsAfter(lock->transaction_id()).empty()) {
     snapshot.tail.VisitRowsWithAttributes(visit);
     return updated_rows;
   }
-  std::vector<std::string_view> latest_records;
+  std::vector<PatchedRecord> latest_records;
   snapshot.tail.VisitRowsWithAttributes(
       [&](RowId /*id*/, LogIndex /*index*/, std::span<const float> /*vector*/,
-          std::string_view record) { latest_records.push_back(record); });
+          const PatchedRecord& record) { latest_records.push_back(record); });
   auto latest = latest_records.begin();
   snapshot.tail.VisitRowsWithAttributesAt(
       lock->transaction_id(),
       [&](RowId id, LogIndex index, std::span<const float> vector,
-          std::string_view record) {
+          const PatchedRecord& record) {
         // No flush reads a row that follows the lock.
         const bool is_locked = index <= lock->transaction_id();
         visit(id, index, vector, is_locked ? record : *latest);
-        if (is_locked && record != *latest) {
+        if (is_locked && record.patch != latest->patch) {
           updated_rows.emplace_back(id, *latest);
         }
         ++latest;

@@ -20,8 +20,9 @@ std::string MakePrice(int64_t price) { return MakeRecord({{"price", price}}); }
 Records GetTailRecords(const Snapshot& snapshot, LogIndex index) {
   Records records;
   snapshot.tail.VisitRowsWithAttributesAt(
-      index, [&](RowId id, LogIndex, std::span<const float>,
-                 std::string_view record) { records[id] = record; });
+      index,
+      [&](RowId id, LogIndex, std::span<const float>,
+          const PatchedRecord& record) { records[id] = record.CopyRecord(); });
   return records;
 }
 

@@ -3,25 +3,9 @@
 #include <iterator>
 #include <utility>
 
+#include "metadata/snapshot_memory.h"
+
 namespace sivf {
-namespace {
-
-constexpr uint64_t kBytesPerChange = 32;
-
-// Returns about how much memory `snapshot` holds that `later` does not share.
-uint64_t EstimateUnsharedBytes(const Snapshot& snapshot,
-                               const Snapshot& later) {
-  const bool may_have_own_changes =
-      snapshot.manifest->commit_index() != later.manifest->commit_index();
-  return (snapshot.tail.CountUnsharedRows(later.tail) *
-          snapshot.manifest->settings().dimension() * sizeof(float)) +
-         (may_have_own_changes
-              ? (snapshot.changes.CountChanges(0) * kBytesPerChange) +
-                    snapshot.edits.GetLoadAfter(0).byte_count
-              : 0);
-}
-
-}  // namespace
 
 void SnapshotLeases::RenewLease(const Snapshot& snapshot,
                                 MonotonicTime expiry_time) {

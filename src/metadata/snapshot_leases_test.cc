@@ -10,7 +10,9 @@ namespace {
 
 constexpr uint32_t kDimension = 256;
 constexpr size_t kRowCount = 1024;
-constexpr uint64_t kTailBytes = kRowCount * kDimension * sizeof(float);
+// A row has its components, a byte of codes for each, and 64 further bytes.
+constexpr uint64_t kTailBytes =
+    kRowCount * ((kDimension * (sizeof(float) + 1)) + 64);
 constexpr MonotonicTime kNow{1h};
 
 class SnapshotLeasesTest : public testing::Test {

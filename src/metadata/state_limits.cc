@@ -89,6 +89,18 @@ uint64_t GetMaxEditBytes(const proto::Manifest& manifest) {
   return GetMaxChangeCount(manifest) * kEditBytesPerChange;
 }
 
+uint64_t GetFoldEditBytes(
+    const std::shared_ptr<const proto::Manifest>& manifest) {
+  // A fold rewrites the attributes of each segment with an update, so it waits
+  // until about a quarter of the rows may have one of 32 bytes.
+  constexpr uint64_t kFoldBytesPerRow = 8;
+  constexpr uint64_t kMinFoldBytes = uint64_t{32} << 10;
+  return std::min(
+      std::max(GetSegmentTotals(manifest).row_count * kFoldBytesPerRow,
+               kMinFoldBytes),
+      GetMaxEditBytes(*manifest) / 4);
+}
+
 absl::Status CheckUnfoldedChangeCount(uint64_t unfolded_count,
                                       uint64_t max_count) {
   if (unfolded_count < max_count) return absl::OkStatus();

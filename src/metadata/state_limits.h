@@ -40,6 +40,13 @@ inline constexpr uint32_t kMaxStoredMatchCount = 100'000;
 // single edit may exceed.
 uint64_t GetMaxEditBytes(const proto::Manifest& manifest);
 
+// A fold is due at this many unfolded changes at the latest.
+inline constexpr uint64_t kMaxFoldChangeCount = 200'000;
+
+// Returns the EditLoad::byte_count beyond which a fold is due.
+uint64_t GetFoldEditBytes(
+    const std::shared_ptr<const proto::Manifest>& manifest);
+
 // Returns an upper bound on the checkpoint of a state within `limits`.
 uint64_t ComputeMaxCheckpointBytes(const proto::StateLimits& limits);
 

@@ -73,7 +73,7 @@ class SimulatedRecreation {
       if (collection == nullptr) continue;
       collection->GetLatestSnapshot().tail.VisitRowsWithAttributes(
           [&](RowId id, LogIndex index, std::span<const float>,
-              std::string_view) {
+              const PatchedRecord&) {
             const std::pair entry(collection->GetId(), index);
             const auto previous = std::exchange(writes_.at(id).entry, entry);
             if (previous.value_or(entry) != entry &&

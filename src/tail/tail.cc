@@ -1,12 +1,12 @@
 #include "tail/tail.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <optional>
+#include <limits>
 #include <ranges>
 
 #include "attributes/filter.h"
-#include "attributes/patch.h"
 #include "tail/tail_chunk.h"
 #include "tail/tail_projector.h"
 #include "tail/tail_scan.h"
@@ -84,12 +84,12 @@ void TailSnapshot::VisitRows(
     const {
   VisitRowsWithAttributes(
       [&](RowId id, LogIndex index, std::span<const float> vector,
-          std::string_view /*attribute_record*/) { visit(id, index, vector); });
+          const PatchedRecord& /*record*/) { visit(id, index, vector); });
 }
 
 void TailSnapshot::VisitRowsWithAttributes(
     absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
-                           std::string_view)>
+                           const PatchedRecord&)>
         visit) const {
   VisitRowsWithAttributesAt(index_, visit);
 }
@@ -97,7 +97,7 @@ void TailSnapshot::VisitRowsWithAttributes(
 void TailSnapshot::VisitRowsWithAttributesAt(
     LogIndex index,
     absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
-                           std::string_view)>
+                           const PatchedRecord&)>
         visit) const {
   VisitChunks([&](const TailChunk& chunk, size_t begin, size_t end) {
     for (size_t i = begin; i < end; ++i) {
@@ -225,8 +225,7 @@ void Tail::UpsertRow(RowId id, std::span<const float> vector, LogIndex index,
   live_row = &contents_.chunks_->back()->AppendRow(id, vector, index);
   ++contents_.stored_row_count_;
   ++contents_.appended_row_count_;
-  contents_.stored_byte_count_ +=
-      EstimateRowBytes(dimension_, attribute_record);
+  contents_.row_byte_count_ += EstimateRowBytes(dimension_, attribute_record);
   UncountAttributes(id);
   if (attribute_record.empty()) return;
   contents_.chunks_->back()->SetLastAttributeRecord(attribute_record);
@@ -250,29 +249,39 @@ void Tail::RemoveRow(RowId id, LogIndex max_insert_index, LogIndex index) {
   UncountAttributes(id);
 }
 
+PatchedRecord Tail::GetLatestRecord(const TailRow& row) const {
+  const auto chunk =
+      std::ranges::find_if(*contents_.chunks_, [&row](const auto& candidate) {
+        const TailRow* const first = &candidate->GetRow(0);
+        return std::less_equal()(first, &row) &&
+               std::less()(&row, first + candidate->GetCapacity());
+      });
+  return (*chunk)->GetAttributeRecord(&row - &(*chunk)->GetRow(0),
+                                      std::numeric_limits<LogIndex>::max());
+}
+
 void Tail::PatchRow(RowId id, std::string_view patch, LogIndex index) {
   const auto entry = live_rows_.find(id);
   if (entry == live_rows_.end()) return;
-  const TailRow* const row = entry->second;
-  const auto chunk =
-      std::ranges::find_if(*contents_.chunks_, [row](const auto& candidate) {
-        const TailRow* const first = &candidate->GetRow(0);
-        return std::less_equal()(first, row) &&
-               std::less()(row, first + candidate->GetCapacity());
-      });
-  std::optional<std::string> record = ApplyPatch(
-      (*chunk)->GetAttributeRecord(row - &(*chunk)->GetRow(0), index), patch);
-  if (record.has_value()) SetAttributeRecord(id, *std::move(record), index);
+  const PatchedRecord record = GetLatestRecord(*entry->second);
+  if (!record.IsChangedBy(patch)) return;
+  std::string combined = CombinePatches(std::array{record.patch, patch});
+  const size_t record_bytes =
+      PatchedRecord{record.stored, combined}.CountBytes();
+  attribute_byte_count_ +=
+      record_bytes - std::exchange(attribute_byte_counts_[id], record_bytes);
+  contents_.version_byte_count_ +=
+      RecordVersions::kOverheadBytes + combined.size();
+  entry->second->updated_records.AddVersion(index, std::move(combined));
 }
 
-void Tail::SetAttributeRecord(RowId id, std::string record, LogIndex index) {
+void Tail::SetAttributeRecord(RowId id, std::string_view record,
+                              LogIndex index) {
   const auto entry = live_rows_.find(id);
   if (entry == live_rows_.end()) return;
-  UncountAttributes(id);
-  attribute_byte_counts_[id] = record.size();
-  attribute_byte_count_ += record.size();
-  version_byte_count_ += RecordVersions::kOverheadBytes + record.size();
-  entry->second->updated_records.AddVersion(index, std::move(record));
+  PatchRow(id,
+           CreatePatch(GetLatestRecord(*entry->second).CopyRecord(), record),
+           index);
 }
 
 void Tail::DropRows(LogIndex max_insert_index) {
@@ -289,8 +298,9 @@ void Tail::DropRows(LogIndex max_insert_index) {
         UncountAttributes(row.id);
       }
       ++dropped_row_count;
-      contents_.stored_byte_count_ -= EstimateRowBytes(
-          dimension_, chunk.GetAttributeRecord(begin, /*log_index=*/0));
+      contents_.row_byte_count_ -= EstimateRowBytes(
+          dimension_, chunk.GetAttributeRecord(begin, /*log_index=*/0).stored);
+      contents_.version_byte_count_ -= row.updated_records.CountBytes();
     }
     if (kept_chunks.empty()) first_chunk_begin = begin;
     if (begin < end) kept_chunks.push_back((*contents_.chunks_)[chunk_index]);

@@ -10,6 +10,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
+#include "attributes/patch.h"
 #include "base/executor.h"
 #include "base/types.h"
 #include "kernels/distance.h"
@@ -17,10 +18,6 @@
 #include "kernels/top_k.h"
 
 namespace sivf {
-
-namespace proto {
-class Filter;
-}  // namespace proto
 
 class TailChunk;
 class TailProjector;
@@ -51,7 +48,7 @@ class TailSnapshot {
   // The same, with each row's attribute record, which stays valid as long.
   void VisitRowsWithAttributes(
       absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
-                             std::string_view)>
+                             const PatchedRecord&)>
           visit) const;
 
   // The same, with each row's record as of `index` instead. It is exact for the
@@ -59,7 +56,7 @@ class TailSnapshot {
   void VisitRowsWithAttributesAt(
       LogIndex index,
       absl::FunctionRef<void(RowId, LogIndex, std::span<const float>,
-                             std::string_view)>
+                             const PatchedRecord&)>
           visit) const;
 
   // Returns about how many stored rows there are per live row that matches
@@ -73,8 +70,14 @@ class TailSnapshot {
   // not dropped ones, of which less than one chunk (4 MiB) can remain.
   size_t GetStoredRowCount() const { return stored_row_count_; }
 
-  // Returns about how much memory the stored rows occupy, in constant time.
-  size_t GetStoredByteCount() const { return stored_byte_count_; }
+  // Returns about how much memory the stored rows occupy with the versions of
+  // their records, in constant time.
+  size_t GetStoredByteCount() const {
+    return row_byte_count_ + version_byte_count_;
+  }
+
+  // Returns the part of that memory that the versions occupy.
+  size_t GetVersionByteCount() const { return version_byte_count_; }
 
   // Returns the number of stored rows in the chunks that `later`, a snapshot of
   // the same collection, does not share.
@@ -111,7 +114,8 @@ class TailSnapshot {
   std::shared_ptr<const ChunkList> chunks_;
   size_t first_chunk_begin_ = 0;  // The rows before it are dropped.
   size_t stored_row_count_ = 0;
-  size_t stored_byte_count_ = 0;
+  size_t row_byte_count_ = 0;
+  size_t version_byte_count_ = 0;
   size_t live_row_count_ = 0;
   uint64_t appended_row_count_ = 0;  // Including dropped ones.
   std::shared_ptr<TailProjector> projector_;
@@ -135,10 +139,11 @@ class Tail {
   void RemoveRow(RowId id, LogIndex max_insert_index, LogIndex index);
 
   // Applies `patch` to the live row of `id`, if any. Its insert index stays.
+  // The new version copies the row's earlier patches, but not its record.
   void PatchRow(RowId id, std::string_view patch, LogIndex index);
 
   // Replaces the attributes of the live row of `id`, if any.
-  void SetAttributeRecord(RowId id, std::string record, LogIndex index);
+  void SetAttributeRecord(RowId id, std::string_view record, LogIndex index);
 
   // Releases all rows inserted at or before `max_insert_index`. Snapshots taken
   // earlier keep them.
@@ -151,11 +156,9 @@ class Tail {
   // Returns the size of the live rows' attribute records.
   size_t GetAttributeByteCount() const { return attribute_byte_count_; }
 
-  // Returns the memory of all record versions so far, dropped ones included.
-  size_t GetVersionByteCount() const { return version_byte_count_; }
-
  private:
   void AppendChunk();
+  PatchedRecord GetLatestRecord(const TailRow& row) const;
   void UncountAttributes(RowId id);
 
   size_t dimension_;
@@ -164,7 +167,6 @@ class Tail {
   // The record size of each live row that has attributes, and their sum.
   absl::flat_hash_map<RowId, size_t> attribute_byte_counts_;
   size_t attribute_byte_count_ = 0;
-  size_t version_byte_count_ = 0;
 };
 
 }  // namespace sivf

@@ -9,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "attributes/patch.h"
 #include "attributes/record_versions.h"
 #include "base/types.h"
 #include "kernels/matrix.h"
@@ -71,12 +72,9 @@ class TailChunk {
     attribute_records_[row_count_ - 1] = record;
   }
 
-  std::string_view GetAttributeRecord(size_t index, LogIndex log_index) const {
-    if (const std::string* updated =
-            rows_[index].updated_records.FindRecord(log_index)) {
-      return *updated;
-    }
-    return has_attributes_ ? attribute_records_[index] : std::string_view();
+  PatchedRecord GetAttributeRecord(size_t index, LogIndex log_index) const {
+    return {has_attributes_ ? attribute_records_[index] : std::string_view(),
+            rows_[index].updated_records.FindPatch(log_index)};
   }
 
   size_t GetCapacity() const { return rows_.size(); }

@@ -280,9 +280,8 @@ TEST(TailAttributesTest, CountsTheRecordsOfLiveRowsOnly) {
   tail.DropRows(1);
   std::vector<std::string_view> records;
   tail.GetSnapshot(3).VisitRowsWithAttributes(
-      [&](RowId, LogIndex, std::span<const float>, std::string_view record) {
-        records.push_back(record);
-      });
+      [&](RowId, LogIndex, std::span<const float>,
+          const PatchedRecord& record) { records.push_back(record.stored); });
   EXPECT_EQ(records, (std::vector<std::string_view>{"kept", ""}));
   EXPECT_EQ(tail.GetAttributeByteCount(), 4);
 }

@@ -27,7 +27,8 @@ struct CollectionContext : std::enable_shared_from_this<CollectionContext> {
         collection(std::move(opened_collection)),
         store(node, std::move(disk_slots), collection->GetId()),
         transfer(node, peer_rpc, directory, collection->GetId(), store),
-        cache(store, transfer) {}
+        cache(store, transfer),
+        overlays(node.loop, node.query_executor) {}
 
   std::shared_ptr<const proto::Manifest> GetLatestManifest() const {
     return collection->GetLatestSnapshot().manifest;

@@ -31,8 +31,7 @@ struct LiveSegment {
   }
 
   std::string GetRecord(RowPosition position) const {
-    const std::string* updated = updates.FindRecord(position);
-    return updated != nullptr ? *updated : GetColumns().GetRecord(position);
+    return updates.GetRecord(GetColumns(), position);
   }
 
   RowMatcher CreateMatcher(const proto::Filter& filter) const {
@@ -53,8 +52,8 @@ struct LiveSegment {
   std::shared_ptr<const Segment> segment;
   std::shared_ptr<const DeleteBitmap> bitmap;  // Null if `info` names none.
   std::shared_ptr<const RowMatcher> matcher;   // Set only for a filtered scan.
-  // SegmentOverlay::ApplyEdits sets these, and may add to `bitmap`.
-  UpdatedRecords updates;
+  // An overlay sets these, and may add to `bitmap`.
+  UpdatedColumns updates;
 };
 
 }  // namespace sivf

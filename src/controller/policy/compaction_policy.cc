@@ -45,10 +45,9 @@ constexpr double kMaxDeletedFraction = 0.25;
 // A full compaction does not rewrite rows to fill segments further than this.
 constexpr double kSufficientFillFraction = 0.9;
 
-// The maximum bounds the memory of the change history. Small collections fold
-// sooner, because only a fold reveals how many rows of a segment are deleted.
+// Small collections fold before kMaxFoldChangeCount, because only a fold
+// reveals how many rows of a segment are deleted.
 constexpr uint64_t kMinFoldChangeCount = 1000;
-constexpr uint64_t kMaxFoldChangeCount = 200'000;
 constexpr uint64_t kFoldJoinDivisor = 8;
 
 using SegmentPointers = std::vector<const proto::SegmentInfo*>;

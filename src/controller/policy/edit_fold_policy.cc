@@ -8,11 +8,6 @@
 namespace sivf {
 namespace {
 
-// A fold rewrites the attributes of each segment with an update, so it waits
-// until about a quarter of the rows may have one of 32 bytes.
-constexpr uint64_t kFoldBytesPerRow = 8;
-constexpr uint64_t kMinFoldBytes = uint64_t{32} << 10;
-
 bool IsNearLimit(uint64_t value, uint64_t limit) {
   return value >= limit - (limit / 4);
 }
@@ -37,9 +32,7 @@ Segments SelectEditFoldInputs(const Snapshot& snapshot,
   if (snapshot.edits.IsEmpty()) return {};
   const proto::Manifest& manifest = *snapshot.manifest;
   const SegmentTotals totals = GetSegmentTotals(snapshot.manifest);
-  const uint64_t max_bytes =
-      std::min(std::max(totals.row_count * kFoldBytesPerRow, kMinFoldBytes),
-               GetMaxEditBytes(manifest) / 4);
+  const uint64_t max_bytes = GetFoldEditBytes(snapshot.manifest);
   const auto is_due = [&](LogIndex index) {
     const EditLoad load = snapshot.edits.GetLoadAfter(index);
     return load.filter_weight > 0 || load.byte_count > max_bytes;

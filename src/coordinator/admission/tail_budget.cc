@@ -6,6 +6,7 @@
 
 #include "base/logging.h"
 #include "metadata/manifest.h"
+#include "metadata/snapshot_memory.h"
 
 namespace sivf {
 namespace {
@@ -17,6 +18,10 @@ constexpr uint64_t kRemovedBytesDivisor = 4;
 // An upsert is refused as early as one into a tail of this multiple of its
 // size, so bulk loads leave room for small writes.
 constexpr uint64_t kUpsertWeight = 32;
+
+// A history below this fraction of the limit causes no refusal: every fold
+// starts late, and the blocked tails of other collections must not matter then.
+constexpr uint64_t kHistoryBytesDivisor = 32;
 
 constexpr Duration kProposalTimeout = 5s;
 
@@ -40,10 +45,6 @@ bool AwaitsImportedModel(const proto::Manifest& manifest) {
          });
 }
 
-uint64_t GetStoredBytes(const std::shared_ptr<Collection>& collection) {
-  return collection->GetLatestSnapshot().tail.GetStoredByteCount();
-}
-
 // No retraining replaces a model that has the collection's `list_count`.
 bool WouldTrainFinalModel(const std::shared_ptr<Collection>& collection) {
   const proto::Manifest& manifest = *collection->GetLatestSnapshot().manifest;
@@ -59,22 +60,31 @@ TailBudget::TailBudget(EventLoop& loop, const ClusterDirectory& directory,
       directory_(directory),
       registry_(registry),
       limit_bytes_(limit_bytes) {
+  const auto memory = std::make_shared<TailMemory>(
+      TailMemory{.max_removed_bytes = limit_bytes / kRemovedBytesDivisor,
+                 .max_bytes = 2 * limit_bytes});
   registry.AddListener(
       {.on_open =
-           [limit_bytes](const std::shared_ptr<Collection>& collection) {
-             collection->SetMaxRemovedTailBytes(limit_bytes /
-                                                kRemovedBytesDivisor);
+           [memory](const std::shared_ptr<Collection>& collection) {
+             collection->SetTailMemory(memory);
            },
        .on_drop = [this](CollectionId id) { requests_.erase(id); }});
 }
 
-absl::Status TailBudget::AdmitUpsert(Collection& collection,
-                                     uint64_t added_bytes) {
+absl::StatusOr<std::shared_ptr<const TailBudget::Growth>>
+TailBudget::AdmitWrite(Collection& collection, uint64_t request_bytes,
+                       uint64_t growth_bytes) {
+  std::erase_if(growths_, [](const auto& growth) { return growth.expired(); });
+  const auto growth =
+      std::make_shared<const Growth>(collection.GetId(), growth_bytes);
+  if (growth_bytes > 0) growths_.push_back(growth);
   const size_t worker_count = CountLiveWorkers(directory_);
   uint64_t flushable_bytes = 0;
   uint64_t blocked_bytes = 0;
   for (const auto& [id, owner] : registry_.GetCollections()) {
-    const uint64_t byte_count = owner->EstimateTailBytes();
+    blocked_bytes += EstimateOverdueHistoryBytes(owner->GetLatestSnapshot());
+    const uint64_t byte_count =
+        owner->EstimateTailBytes() + CountGrowthBytes(*owner);
     if (byte_count == 0) continue;
     const bool is_flushable = FindFlushObstacle(*owner, worker_count).empty();
     (is_flushable ? flushable_bytes : blocked_bytes) += byte_count;
@@ -86,14 +96,31 @@ absl::Status TailBudget::AdmitUpsert(Collection& collection,
     RequestFlushes(worker_count, get_limit(blocked_bytes) / 2);
   }
 
+  const auto is_admitted = [request_bytes](uint64_t own_bytes,
+                                           uint64_t group_bytes,
+                                           uint64_t limit) {
+    own_bytes =
+        std::max(own_bytes, std::min(kUpsertWeight * request_bytes, limit / 2));
+    return (3 * group_bytes) + own_bytes < 4 * limit;
+  };
+  if (const uint64_t history_bytes =
+          EstimateOverdueHistoryBytes(collection.GetLatestSnapshot());
+      history_bytes > limit_bytes_ / kHistoryBytesDivisor &&
+      !is_admitted(history_bytes, blocked_bytes, get_limit(flushable_bytes))) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "the unfolded writes of collection '%s' occupy %d bytes of this node's "
+        "memory, and their limit together with the blocked tails is %d; retry "
+        "after they are folded into the segments, or raise --memory-budget-mib",
+        collection.GetName(), history_bytes, get_limit(flushable_bytes)));
+  }
   const std::string_view obstacle = FindFlushObstacle(collection, worker_count);
   const auto [group_bytes, limit] =
       obstacle.empty() ? std::pair(flushable_bytes, get_limit(blocked_bytes))
                        : std::pair(blocked_bytes, get_limit(flushable_bytes));
-  const uint64_t own_bytes =
-      std::max(collection.EstimateTailBytes(),
-               std::min(kUpsertWeight * added_bytes, limit / 2));
-  if ((3 * group_bytes) + own_bytes < 4 * limit) return absl::OkStatus();
+  if (is_admitted(collection.EstimateTailBytes() + CountGrowthBytes(collection),
+                  group_bytes, limit)) {
+    return growth;
+  }
   if (obstacle.empty()) {
     return absl::ResourceExhaustedError(absl::StrFormat(
         "the tails occupy %d bytes of this node's memory and their limit is "
@@ -104,6 +131,22 @@ absl::Status TailBudget::AdmitUpsert(Collection& collection,
       "the blocked tails occupy %d bytes of this node's memory and their limit "
       "is %d; the tail of collection '%s' is not flushed because %s",
       group_bytes, limit, collection.GetName(), obstacle));
+}
+
+uint64_t TailBudget::CountGrowthBytes(const Collection& collection) const {
+  uint64_t byte_count = 0;
+  for (const std::weak_ptr<const Growth>& pointer : growths_) {
+    const auto growth = pointer.lock();
+    if (growth != nullptr && growth->collection_id == collection.GetId()) {
+      byte_count += growth->byte_count;
+    }
+  }
+  return byte_count;
+}
+
+uint64_t TailBudget::CountFlushedBytes(const Collection& collection) const {
+  return collection.GetLatestSnapshot().tail.GetStoredByteCount() +
+         CountGrowthBytes(collection);
 }
 
 std::string_view TailBudget::FindFlushObstacle(const Collection& collection,
@@ -130,29 +173,29 @@ void TailBudget::RequestFlushes(size_t worker_count, uint64_t max_kept_bytes) {
   uint64_t kept_bytes = 0;
   uint64_t final_model_bytes = 0;
   for (const auto& [id, collection] : registry_.GetCollections()) {
-    if (GetStoredBytes(collection) == 0 || proposing_ids_.contains(id) ||
+    if (CountFlushedBytes(*collection) == 0 || proposing_ids_.contains(id) ||
         IsFlushRequested(*collection->GetLatestSnapshot().manifest) ||
         !FindFlushObstacle(*collection, worker_count).empty()) {
       continue;
     }
     candidates.push_back(collection);
-    kept_bytes += GetStoredBytes(collection);
+    kept_bytes += CountFlushedBytes(*collection);
     if (WouldTrainFinalModel(collection)) {
-      final_model_bytes += GetStoredBytes(collection);
+      final_model_bytes += CountFlushedBytes(*collection);
     }
   }
   // The ID breaks ties, so that all nodes select the same collections.
   std::ranges::sort(
-      candidates, std::ranges::greater(), [](const auto& collection) {
-        return std::pair(GetStoredBytes(collection), collection->GetId());
+      candidates, std::ranges::greater(), [this](const auto& collection) {
+        return std::pair(CountFlushedBytes(*collection), collection->GetId());
       });
   for (const auto& collection : candidates) {
     if (kept_bytes <= max_kept_bytes) break;
     if (WouldTrainFinalModel(collection)) {
       if (final_model_bytes <= max_kept_bytes) continue;
-      final_model_bytes -= GetStoredBytes(collection);
+      final_model_bytes -= CountFlushedBytes(*collection);
     }
-    kept_bytes -= GetStoredBytes(collection);
+    kept_bytes -= CountFlushedBytes(*collection);
     proposing_ids_.insert(collection->GetId());
     Spawn(loop_, ProposeFlushRequest(collection));
   }
@@ -161,7 +204,7 @@ void TailBudget::RequestFlushes(size_t worker_count, uint64_t max_kept_bytes) {
 // A later upsert repeats a proposal that has failed.
 Task<> TailBudget::ProposeFlushRequest(std::shared_ptr<Collection> collection) {
   LogInfo("collection %s: requesting a flush to free %d bytes of memory",
-          collection->GetName(), GetStoredBytes(collection));
+          collection->GetName(), CountFlushedBytes(*collection));
   proto::Command command;
   command.mutable_request_flush();
   (co_await collection->Propose(command, loop_.GetTime() + kProposalTimeout))

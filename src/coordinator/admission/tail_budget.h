@@ -5,38 +5,55 @@
 #include <memory>
 #include <set>
 #include <string_view>
+#include <vector>
 
 #include "base/status.h"
 #include "metadata/collection_registry.h"
 
 namespace sivf {
 
-// Bounds the memory of the tails of all collections. Every node holds every
-// tail, so the coordinator's memory stands for that of the others. Use it on
-// the event loop. See journal/memory-budget.md.
+// Bounds the memory of the tails and histories of all collections. Every node
+// holds all of them, so the coordinator's memory stands for that of the others.
+// Use it on the event loop. See journal/memory-budget.md.
 //
 // The tails form two groups: those that a flush can free, and the blocked ones.
 // A group's limit is `limit_bytes` less half of the other group's memory, so
 // neither starves the other, and both together stay below twice `limit_bytes`.
+// Histories whose fold is overdue count with the blocked tails.
 class TailBudget {
  public:
   // Requires that the loop has not run since `registry` was constructed.
   TailBudget(EventLoop& loop, const ClusterDirectory& directory,
              CollectionRegistry& registry, uint64_t limit_bytes);
 
-  // Returns ResourceExhausted if the group of `collection` is too far beyond
-  // its limit. The largest tails and upserts are refused first: a lone tail at
-  // the limit, and every upsert at 4/3 of it.
+  // Counts as memory of the collection's tail until it is destroyed.
+  struct Growth {
+    CollectionId collection_id = 0;
+    uint64_t byte_count = 0;
+  };
+
+  // Admits an upsert or update of `request_bytes`, whose filter, if any, adds
+  // `growth_bytes` to the tail. Hold the result until the write is applied.
+  //
+  // Returns ResourceExhausted if a group of `collection` is too far beyond its
+  // limit. The largest tails and writes are refused first: a lone tail at the
+  // limit, and every write at 4/3 of it.
   //
   // Requests flushes while the flushable tails exceed their limit, so a refusal
   // in that group ends without a further call.
-  absl::Status AdmitUpsert(Collection& collection, uint64_t added_bytes);
+  absl::StatusOr<std::shared_ptr<const Growth>> AdmitWrite(
+      Collection& collection, uint64_t request_bytes, uint64_t growth_bytes);
 
  private:
   struct PendingRequest {
     LogIndex index = 0;
     MonotonicTime observation_time;
   };
+
+  uint64_t CountGrowthBytes(const Collection& collection) const;
+
+  // Returns the memory that a flush of `collection` frees or prevents.
+  uint64_t CountFlushedBytes(const Collection& collection) const;
 
   // Returns what blocks the flushes of `collection`, or an empty string.
   std::string_view FindFlushObstacle(const Collection& collection,
@@ -51,6 +68,7 @@ class TailBudget {
   const ClusterDirectory& directory_;
   const CollectionRegistry& registry_;
   const uint64_t limit_bytes_;
+  std::vector<std::weak_ptr<const Growth>> growths_;
   std::set<CollectionId> proposing_ids_;  // In ProposeFlushRequest.
   // The first RequestFlush that this node has seen pending since a flush.
   std::map<CollectionId, PendingRequest> requests_;

@@ -32,10 +32,10 @@ void SelectHits(TopK top_k, const QueryInput& input,
 void AddHitAttributes(const TailSnapshot& tail,
                       std::span<QueryPlan* const> plans,
                       std::span<SearchResult> results) {
-  absl::flat_hash_map<RowId, std::string_view> records;
+  absl::flat_hash_map<RowId, PatchedRecord> records;
   for (QueryPlan* plan : plans) {
     for (const auto& [id, record] : plan->GetMatches().attribute_records) {
-      records.emplace(id, record);
+      records.emplace(id, PatchedRecord{record});
     }
   }
   const size_t segment_row_count = records.size();
@@ -45,14 +45,14 @@ void AddHitAttributes(const TailSnapshot& tail,
   if (records.size() > segment_row_count) {
     tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
                                      std::span<const float> /*vector*/,
-                                     std::string_view record) {
+                                     const PatchedRecord& record) {
       const auto found = records.find(id);
       if (found != records.end()) found->second = record;
     });
   }
   for (SearchResult& result : results) {
     for (const Hit& hit : result.hits) {
-      result.attribute_records.emplace_back(records[hit.id]);
+      result.attribute_records.push_back(records[hit.id].CopyRecord());
     }
   }
 }

@@ -72,13 +72,11 @@ Task<absl::StatusOr<RowChunk>> ReadLocalRows(
     selection.set_end(live.segment->GetListBegin(request.lists().end()));
     selection.set_stratum_count(selection.end() - selection.begin());
   }
-  const auto overlay = context.overlays.GetOverlay(snapshot, *info);
+  const absl::Status overlay_status =
+      co_await context.overlays.ApplyEditsForTask(snapshot,
+                                                  task.scope.owner_id(), live);
   const auto select_rows = [&]() -> absl::StatusOr<RowChunk> {
-    if (overlay != nullptr) {
-      SIVF_RETURN_IF_ERROR(overlay->ApplyEdits(
-          snapshot.edits, GetTaskReadIndex(snapshot, task.scope.owner_id()),
-          live));
-    }
+    SIVF_RETURN_IF_ERROR(overlay_status);
     return SelectSegmentRows(live, snapshot.changes, selection);
   };
   auto chunk = co_await (request.is_low_priority()

@@ -61,44 +61,24 @@ uint64_t CountStoredRows(const proto::Manifest& manifest) {
   return row_count;
 }
 
-using Overlays = std::vector<std::shared_ptr<SegmentOverlay>>;
-
-// Returns one overlay or null per segment, or nothing if no edit affects the
-// response. An update affects none that is independent of attributes.
-Overlays GetRequiredOverlays(OverlayCache& cache, const ReadOperation& read,
-                             const proto::ReadSegmentsRequest& request) {
-  Overlays overlays;
+// Returns the segments whose edits may affect the response. An update affects
+// none that is independent of attributes.
+std::vector<LiveSegment*> SelectEditedSegments(
+    ReadOperation& read, const proto::ReadSegmentsRequest& request) {
+  std::vector<LiveSegment*> segments;
   const EditSnapshot& edits = read.snapshot.edits;
-  if (edits.IsEmpty()) return overlays;
+  if (edits.IsEmpty()) return segments;
   const bool reads_attributes =
       request.has_scan()
           ? request.scan().has_filter() || request.scan().includes_attributes()
           : !request.has_count();
-  for (size_t i = 0; i < read.segments.size(); ++i) {
-    const proto::SegmentInfo& info = *read.segments[i].info;
-    if (!reads_attributes &&
-        edits.GetLoadAfter(GetEditIndex(info)).delete_count == 0) {
-      continue;
-    }
-    if (auto overlay = cache.GetOverlay(read.snapshot, info)) {
-      overlays.resize(read.segments.size());
-      overlays[i] = std::move(overlay);
+  for (LiveSegment& live : read.segments) {
+    if (reads_attributes ||
+        edits.GetLoadAfter(GetEditIndex(*live.info)).delete_count > 0) {
+      segments.push_back(&live);
     }
   }
-  return overlays;
-}
-
-// Runs on the query executor.
-Task<absl::Status> ApplyOverlays(ReadOperation& read,
-                                 const Overlays& overlays) {
-  for (size_t i = 0; i < overlays.size(); ++i) {
-    if (overlays[i] == nullptr) continue;
-    LiveSegment& live = read.segments[i];
-    const absl::Status status =
-        overlays[i]->ApplyEdits(read.snapshot.edits, read.snapshot.index, live);
-    if (!status.ok()) co_return read.ReportCorruption(live, status);
-  }
-  co_return absl::OkStatus();
+  return segments;
 }
 
 // Runs on the query executor.
@@ -161,11 +141,14 @@ Task<absl::StatusOr<proto::ReadSegmentsResponse>> SegmentReader::ReadSegments(
   const EventLoop::TimerId timer_id =
       node_.loop.StartTimer(deadline, [&read] { read.is_expired = true; });
   proto::ReadSegmentsResponse response;
-  const Overlays overlays =
-      GetRequiredOverlays(context.overlays, read, request);
   absl::Status status;
-  if (!overlays.empty()) {
-    status = co_await AwaitOnExecutor(read, ApplyOverlays(read, overlays));
+  if (auto edited = SelectEditedSegments(read, request); !edited.empty()) {
+    const OverlayCache::Outcome outcome = co_await context.overlays.ApplyEdits(
+        read.snapshot, read.snapshot.index, std::move(edited), deadline);
+    status =
+        outcome.corrupt_segment == nullptr
+            ? outcome.status
+            : read.ReportCorruption(*outcome.corrupt_segment, outcome.status);
   }
   if (status.ok()) {
     status = co_await RunOperation(read, row_counter, request, response);

@@ -131,16 +131,12 @@ class BitmapBuilder {
                                  *info, *snapshot_.manifest, throttle_));
     SIVF_CO_RETURN_IF_ERROR(
         co_await throttle_.AdmitBytes(info->row_count() * sizeof(RowId)));
-    const auto overlay = task_.context.overlays.GetOverlay(snapshot_, *info);
-    const auto find_dead_rows = [&]() -> absl::StatusOr<DeleteBitmap> {
-      if (overlay != nullptr) {
-        SIVF_RETURN_IF_ERROR(overlay->ApplyEdits(
-            snapshot_.edits,
-            GetTaskReadIndex(snapshot_, task_.scope.owner_id()), target.live));
-      }
-      return target.live.FindDeadRows(snapshot_.changes);
-    };
-    auto dead_rows = co_await task_.RunInBackground(find_dead_rows);
+    const absl::Status status =
+        co_await task_.context.overlays.ApplyEditsForTask(
+            snapshot_, task_.scope.owner_id(), target.live);
+    if (!status.ok()) co_return task_.ReportCorruption(target.live, status);
+    auto dead_rows = co_await task_.RunInBackground(
+        [&] { return target.live.FindDeadRows(snapshot_.changes); });
     if (!dead_rows.ok()) {
       co_return task_.ReportCorruption(target.live, dead_rows.status());
     }
@@ -273,7 +269,7 @@ class BitmapBuilder {
           "import has since published some of its IDs; repeat the import to "
           "replace those rows");
     }
-    const bool has_updates = target.live.updates.row_count > 0;
+    const bool has_updates = target.live.updates.GetMaxRowCount() > 0;
     result.set_deleted_row_count(target.dead_rows.GetDeletedCount());
     if (request_.is_count_only() ||
         (!has_updates &&

@@ -84,7 +84,7 @@ RowChunk SelectTailRows(std::span<const TailRowView> rows, size_t dimension,
   chunk.row_count = selection.stratum_count();
   VisitPositions(selection, [&](uint64_t position) {
     chunk.rows.AppendRow(rows[position].id, rows[position].vector,
-                         rows[position].attribute_record);
+                         rows[position].attribute_record.CopyRecord());
     return absl::OkStatus();
   }).IgnoreError();
   return chunk;

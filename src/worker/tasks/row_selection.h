@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "attributes/patch.h"
 #include "base/file_system.h"
 #include "kernels/matrix.h"
 #include "metadata/change_history.h"
@@ -29,7 +30,11 @@ struct RowChunk {
   IndexRange positions;          // Set if the request named lists.
 };
 
-using TailRowView = PartRow;
+struct TailRowView {
+  RowId id = 0;
+  std::span<const float> vector;
+  PatchedRecord attribute_record;
+};
 
 // Returns the most positions that one selection of `columns` may select.
 uint64_t GetMaxStratumCount(proto::RowSelection::Columns columns,

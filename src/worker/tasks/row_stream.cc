@@ -45,7 +45,7 @@ std::vector<TailRowView> CollectTailRows(
   // The output receives the edits after `max_index`, its transaction.
   tail.VisitRowsWithAttributesAt(
       max_index, [&](RowId id, LogIndex index, std::span<const float> vector,
-                     std::string_view attribute_record) {
+                     const PatchedRecord& attribute_record) {
         if (index <= max_index && is_selected(id)) {
           rows.push_back({id, vector, attribute_record});
         }

@@ -70,14 +70,14 @@ RowBatch CollectLiveRows(const Snapshot& snapshot, IndexRange positions,
   rows.values.reserve(positions.GetSize() * rows.dimension);
   if (positions.begin < snapshot.tail.GetRowCount()) {
     uint64_t position = 0;
-    snapshot.tail.VisitRowsWithAttributes(
-        [&](RowId id, LogIndex /*index*/, std::span<const float> vector,
-            std::string_view attribute_record) {
-          if (positions.begin <= position && position < positions.end) {
-            rows.AppendRow(id, vector, attribute_record);
-          }
-          ++position;
-        });
+    snapshot.tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
+                                              std::span<const float> vector,
+                                              const PatchedRecord& record) {
+      if (positions.begin <= position && position < positions.end) {
+        rows.AppendRow(id, vector, record.CopyRecord());
+      }
+      ++position;
+    });
   }
   for (SegmentChunk& chunk : chunks) {
     const RowBatch stored = snapshot.edits.ApplyEdits(
