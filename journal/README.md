@@ -87,6 +87,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [The CPU time of `sivf import`](import-speed.md): where an import's time went.
 - [Backup](backup.md): pinning a snapshot for hours.
 - [A backup as one stream](backup-stream.md): chained checksums for pipes.
+- [The record of a restoring collection](restore-record.md): why no end of a restore loses a write.
 - [Idle collections](idle-collections.md): their memory and heartbeats.
 
 ## The log and durability
@@ -216,11 +217,13 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [failed-restore-not-repeatable](bug-failed-restore-not-repeatable.md),
 [interrupted-backup-leaves-files](bug-interrupted-backup-leaves-files.md),
 [older-restore-misses-recall](bug-older-restore-misses-recall.md),
+[previous-restore-command-blocks-reads](bug-previous-restore-command-blocks-reads.md),
 [repeated-restore-undoes-early-delete](bug-repeated-restore-undoes-early-delete.md),
 [restore-accepts-other-settings](bug-restore-accepts-other-settings.md),
 [restore-answers-no-hits](bug-restore-answers-no-hits.md),
 [restore-continues-in-another-collection](bug-restore-continues-in-another-collection.md),
 [restore-misrounds-target-recall](bug-restore-misrounds-target-recall.md),
+[restore-outlives-its-record](bug-restore-outlives-its-record.md),
 [restore-retry-discards-record](bug-restore-retry-discards-record.md),
 [restore-trains-untrained-collection](bug-restore-trains-untrained-collection.md)
 

@@ -661,16 +661,17 @@ def test_restore_fails_once_another_restore_is_published(collection, target, tmp
     assert_stored_rows_equal(target, get_row_bits(mirror.rows))
 
 
+@pytest.mark.parametrize("first_name", ["backup", "other"])
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_repeated_restore_keeps_the_writes_since_its_first_attempt(
-    collection, target, tmp_path, signal_number
+    collection, target, tmp_path, signal_number, first_name
 ):
     expected_rows = get_row_bits(populate_mirror(collection).rows)
     run_client_command("backup", collection, tmp_path / "backup")
     collection.delete([1])
     run_client_command("backup", collection, tmp_path / "other")
 
-    with suspend_command(target, "/parts/0", "restore", tmp_path / "backup") as process:
+    with suspend_command(target, "/parts/0", "restore", tmp_path / first_name) as process:
         mirror = MirroredCollection(target)
         mirror.upsert(*generate_rows([6], seed=4))
         target.delete([7])
@@ -679,9 +680,6 @@ def test_repeated_restore_keeps_the_writes_since_its_first_attempt(
     target.delete([8])
     target.post("compact")
 
-    assert "exists with 1 rows" in (
-        run_client_command("restore", target, tmp_path / "other", check=False).stderr
-    )
     run_client_command("restore", target, tmp_path / "backup")
     del expected_rows[7], expected_rows[8]
     assert_stored_rows_equal(target, expected_rows | get_row_bits(mirror.rows))

@@ -138,7 +138,7 @@ def test_server_allows_exactly_the_documented_methods(cluster, path):
 @pytest.mark.parametrize(("method", "path"), OPERATIONS)
 def test_example_succeeds_with_a_documented_response(example_collection, method, path):
     parameters = {"name": example_collection.name, "index": 0, "file": "main.js"}
-    if method == "GET" and path.endswith("parts/{index}"):
+    if path.endswith("/complete") or (method == "GET" and path.endswith("parts/{index}")):
         parameters["job_id"] = example_collection.post("backups")["job_id"]
     else:
         parameters["job_id"] = start_import(example_collection)

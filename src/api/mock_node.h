@@ -86,6 +86,7 @@ class MockService : public Service {
   MOCK_METHOD(Result<std::vector<JobDescription>>, ListJobs, (std::string),
               (override));
   MOCK_METHOD(Task<absl::Status>, RenewJob, (std::string), (override));
+  MOCK_METHOD(Task<absl::Status>, CompleteBackup, (std::string), (override));
   MOCK_METHOD(Task<absl::Status>, CancelJob, (std::string), (override));
   MOCK_METHOD(Result<JobDescription>, DescribeJob, (std::string, Duration),
               (override));

@@ -1,6 +1,7 @@
 #include "client/restore.h"
 
 #include <algorithm>
+#include <array>
 #include <utility>
 #include <vector>
 
@@ -20,6 +21,10 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kCollectionCallTimeout = 60s;
+
+// PATCH can change these, and add attributes.
+constexpr std::array<std::string_view, 4> kMutableSettings = {
+    "auto_compaction", "layout", "replication_factor", "target_recall"};
 
 // Returns the collection's description, or null if it is absent.
 absl::StatusOr<json::value> FindCollection(const ClusterEndpoints& endpoints,
@@ -66,12 +71,34 @@ absl::StatusOr<json::value> CreateCollection(const ClusterEndpoints& endpoints,
                            loop.GetTime() + kCollectionCallTimeout));
 }
 
+bool ContainsAttributes(const json::value& declared,
+                        const json::value& expected) {
+  return expected.is_object() &&
+         std::ranges::all_of(expected.get_object(), [&](const auto& attribute) {
+           return GetField(declared, attribute.key()) == attribute.value();
+         });
+}
+
 // A PUT also accepts the settings that a collection was created with, so this
-// compares its current ones with `expected`.
+// compares its current ones with the backup's. In a restoring collection, a
+// PATCH wins over the backup, like any other write.
 absl::Status CheckCurrentSettings(const json::value& collection,
-                                  json::object expected) {
+                                  const BackupSource& backup,
+                                  const RestoreSettings& settings) {
+  json::object expected = GetSettings(backup, std::nullopt);
   // The backups of release 0.1.0 lack this setting.
   expected.emplace("target_recall", kDefaultTargetRecall);
+  if (GetBoolField(collection, "restoring")) {
+    for (const std::string_view name : kMutableSettings) expected.erase(name);
+    if (ContainsAttributes(GetField(collection, "attributes"),
+                           expected["attributes"]) ||
+        expected["attributes"].is_null()) {
+      expected.erase("attributes");
+    }
+  }
+  if (settings.replication_factor.has_value()) {
+    expected["replication_factor"] = *settings.replication_factor;
+  }
   std::vector<std::string> names;
   for (const auto& [name, value] : expected) {
     if (GetField(collection, name) != value) names.emplace_back(name);
@@ -89,21 +116,23 @@ absl::Status CheckCurrentSettings(const json::value& collection,
 absl::Status CheckTarget(const json::value& collection,
                          const BackupSource& backup,
                          const RestoreSettings& settings) {
-  const absl::Status status = CheckCurrentSettings(
-      collection, GetSettings(backup, settings.replication_factor));
-  // The server accepts a used collection if its rows were written since a
-  // failed attempt of this restore.
+  const absl::Status status =
+      CheckCurrentSettings(collection, backup, settings);
+  // The server decides whether the collection's rows permit a restore.
   if (status.ok() && !backup.IsEmpty()) return absl::OkStatus();
-  SIVF_RETURN_IF_ERROR(CheckUnused(collection));
+  if (!GetBoolField(collection, "restoring")) {
+    SIVF_RETURN_IF_ERROR(CheckUnused(collection));
+    return status;
+  }
   SIVF_RETURN_IF_ERROR(status);
-  if (!GetBoolField(collection, "restoring")) return absl::OkStatus();
   return absl::AlreadyExistsError(absl::StrFormat(
-      "collection '%s' has an unpublished restore of another backup; delete it "
-      "with `sivf collection delete`, or give another name with --collection",
+      "collection '%s' has an unpublished restore, and this backup is empty; "
+      "abandon that restore with PATCH {\"restoring\": false}, or give "
+      "another name with --collection",
       GetStringField(collection, "name")));
 }
 
-// Verifies the files, then creates the collection or checks its settings.
+// Verifies the files, then creates the collection unless it has existed.
 // `job_id` is empty unless the restore has a job already.
 absl::StatusOr<BackupSource::Readers> PrepareImport(
     const ClusterEndpoints& endpoints, const RestoreSettings& settings,
@@ -113,24 +142,22 @@ absl::StatusOr<BackupSource::Readers> PrepareImport(
   if (!job_id.empty()) renewer.emplace(endpoints, job_id);
   SIVF_ASSIGN_OR_RETURN(BackupSource::Readers readers,
                         backup.OpenReaders(settings.report_progress));
+  if (has_existed) return readers;
   // Without a job, the import would replace the rows of a collection that
   // another client has created meanwhile.
-  if (!has_existed) {
-    SIVF_ASSIGN_OR_RETURN(const json::value created,
-                          FindCollection(endpoints, collection_path));
+  SIVF_ASSIGN_OR_RETURN(const json::value created,
+                        FindCollection(endpoints, collection_path));
+  if (!GetBoolField(created, "restoring")) {
     SIVF_RETURN_IF_ERROR(CheckUnused(created));
   }
-  const json::object body = GetSettings(backup, settings.replication_factor);
-  json::object request = body;
+  json::object request = GetSettings(backup, settings.replication_factor);
   // With the token, the collection refuses reads from its creation, and all its
   // writes rank above this restore and its repetitions.
-  if (!has_existed && !backup.IsEmpty()) {
-    request["restore_token"] = backup.GetRestoreToken();
-  }
+  if (!backup.IsEmpty()) request["restore_token"] = backup.GetRestoreToken();
   const absl::StatusOr<json::value> collection =
       CreateCollection(endpoints, collection_path, request);
   SIVF_RETURN_IF_ERROR(collection.status());
-  SIVF_RETURN_IF_ERROR(CheckCurrentSettings(*collection, body));
+  SIVF_RETURN_IF_ERROR(CheckTarget(*collection, backup, settings));
   return readers;
 }
 
@@ -165,7 +192,8 @@ absl::StatusOr<BackupSummary> RestoreCollection(
                     kCollectionCallTimeout);
     replaced_job_id = FindRunningRestoreId(job.status());
     if (replaced_job_id.empty()) {
-      if (absl::IsAlreadyExists(job.status())) {
+      if (absl::IsAlreadyExists(job.status()) &&
+          !GetBoolField(target, "restoring")) {
         SIVF_RETURN_IF_ERROR(CheckUnused(target));
       }
       SIVF_RETURN_IF_ERROR(job.status());
@@ -192,9 +220,7 @@ absl::StatusOr<BackupSummary> RestoreCollection(
          .replaced_job_id = replaced_job_id,
          .check_collection =
              [&](const json::value& collection) {
-               return CheckCurrentSettings(
-                   collection,
-                   GetSettings(backup, settings.replication_factor));
+               return CheckCurrentSettings(collection, backup, settings);
              },
          .job_id = job_id,
          .report_progress = settings.report_progress}));

@@ -28,8 +28,8 @@ struct RestoreSettings {
 // is verified while it is imported.
 //
 // Returns AlreadyExists if the collection has rows, a model or other settings.
-// A failed restore can be repeated, and the writes since its start still win,
-// until the placeholder of its job expires.
+// A restoring collection accepts any backup whose rows fit its settings, and
+// the writes since it began restoring win.
 absl::StatusOr<BackupSummary> RestoreCollection(
     const ClusterEndpoints& endpoints, const RestoreSettings& settings);
 

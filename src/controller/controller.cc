@@ -156,7 +156,7 @@ class ControllerImpl final : public Controller {
   Task<absl::StatusOr<LogIndex>> ClaimCollection(Collection& collection) {
     const MonotonicTime deadline = context_.loop.GetTime() + kProposalTimeout;
     proto::Command command;
-    command.mutable_claim_collection();
+    command.mutable_claim_collection()->set_adopts_restore_record(true);
     command.set_controller_token(
         collection.GetLatestSnapshot().manifest->controller_token());
     SIVF_CO_RETURN_IF_ERROR(co_await context_.directory.RefreshView(deadline));

@@ -60,7 +60,7 @@ absl::Status MakeExpiryError(const proto::Job& job) {
 const proto::Job* FindOutdatedJob(const proto::Manifest& manifest) {
   for (const proto::Job& job : manifest.jobs()) {
     if (job.state_version() != kStateVersion && !IsFinished(job) &&
-        !job.is_placeholder()) {
+        !job.is_placeholder() && !job.is_restore_record()) {
       return &job;
     }
   }
@@ -201,7 +201,10 @@ Task<absl::Status> JobExpirer::operator()(Term& term) {
   const auto previous_times = std::exchange(update_times_, {});
   const proto::Job* expired_job = nullptr;
   for (const proto::Job& job : manifest->jobs()) {
-    if (job.state() == proto::Job::RUNNING || IsFinished(job)) continue;
+    if (job.state() == proto::Job::RUNNING || IsFinished(job) ||
+        job.is_restore_record()) {
+      continue;
+    }
     const auto previous = previous_times.find(job.update_index());
     const MonotonicTime update_time =
         previous == previous_times.end() ? now : previous->second;

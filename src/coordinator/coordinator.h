@@ -125,6 +125,7 @@ class Coordinator final : public Service {
   Result<NodeAssignments> SetNodeState(proto::NodeIntent intent) override;
   Result<std::string> OpenNodeSession(NodeId node_id) override;
   Task<absl::Status> RenewJob(std::string job_id) override;
+  Task<absl::Status> CompleteBackup(std::string job_id) override;
   Task<absl::Status> CancelJob(std::string job_id) override;
   Result<JobDescription> DescribeJob(std::string job_id,
                                      Duration max_wait) override;

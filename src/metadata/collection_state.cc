@@ -12,6 +12,7 @@
 #include "metadata/job_edits.h"
 #include "metadata/manifest.h"
 #include "metadata/repeated_field.h"
+#include "metadata/restore_edits.h"
 #include "metadata/transaction_edits.h"
 #include "rpc/rpc.h"
 
@@ -87,20 +88,20 @@ absl::Status UpdateSettings(const proto::UpdateSettings& update,
 
 }  // namespace
 
-CollectionState::CollectionState(const proto::CollectionSettings& settings,
-                                 const std::string& restore_token) {
+CollectionState::CollectionState(const proto::CollectionSettings& settings) {
   ManifestContents contents;
   *contents.header.mutable_settings() = settings;
-  if (!restore_token.empty()) StartRestoring(restore_token, contents.header);
   SetManifest(AssembleManifest(std::move(contents)));
   tail_ = CreateTail();
 }
 
 std::unique_ptr<CollectionState> CollectionState::CreateInitialState(
     const proto::CatalogEntry& entry) {
-  return std::make_unique<CollectionState>(
-      entry.initial_settings(),
-      entry.starts_restoring() ? entry.restore_token() : "");
+  auto state = std::make_unique<CollectionState>(entry.initial_settings());
+  ManifestContents contents = GetManifestContents(state->manifest_);
+  InitializeRestoring(entry, contents.header);
+  state->SetManifest(AssembleManifest(std::move(contents)));
+  return state;
 }
 
 absl::Status CollectionState::ApplyCommand(LogIndex index,
@@ -266,6 +267,7 @@ absl::Status CollectionState::ReserveHistory(size_t change_count) {
   SIVF_RETURN_IF_ERROR(
       CheckUnfoldedChangeCount(changes.CountChanges(retention_.segment_index),
                                limits.max_change_count()));
+  SIVF_RETURN_IF_ERROR(CheckRestoreRecordChanges(*manifest_, changes));
   if (changes.CountChanges(retention_.import_index) >=
       limits.max_change_count()) {
     ManifestContents contents = GetManifestContents(manifest_);
@@ -287,7 +289,7 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
             "a node was drained or restarted during this request");
       }
       if (command.update_settings().abandons_restore()) {
-        manifest.set_is_restoring(false);
+        EndRestoring(index_, manifest);
       }
       return UpdateSettings(command.update_settings(),
                             *manifest.mutable_settings());
@@ -304,6 +306,9 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
       manifest.clear_transactions();
       if (command.claim_collection().has_limits()) {
         *manifest.mutable_limits() = command.claim_collection().limits();
+      }
+      if (command.claim_collection().adopts_restore_record()) {
+        AdoptRestoreRecord(index_, manifest);
       }
       break;
     case proto::Command::kReportRestart:
@@ -334,6 +339,9 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
     case proto::Command::kReportJobProgress:
       return ReportJobProgress(command.report_job_progress(), index_, manifest);
     case proto::Command::kFinishJob:
+      if (FindRestoreRecord(manifest) != nullptr) {
+        return FinishJobWhileRestoring(command.finish_job(), index_, manifest);
+      }
       return FinishJobKeepingRecord(command.finish_job(), index_, manifest);
     case proto::Command::kCommitTransactions:
     case proto::Command::kWriteRows:

@@ -24,9 +24,7 @@ class CollectionState {
  public:
   using CheckpointSerializer = std::function<absl::StatusOr<std::string>()>;
 
-  // Unless `restore_token` is empty, that restore has created the collection.
-  explicit CollectionState(const proto::CollectionSettings& settings,
-                           const std::string& restore_token = "");
+  explicit CollectionState(const proto::CollectionSettings& settings);
 
   // Returns the state before the first entry of the collection's log.
   static std::unique_ptr<CollectionState> CreateInitialState(
@@ -63,8 +61,9 @@ class CollectionState {
   absl::Status ValidateRows(const proto::WriteRows& write,
                             MatrixView vectors) const;
 
-  // Returns an error if the change history has no room for `change_count` more
-  // changes. Otherwise fails the imports that alone would leave none.
+  // Returns an error if the change history or a restore's record has no room
+  // for `change_count` more changes. Otherwise fails the imports that alone
+  // would leave none.
   absl::Status ReserveHistory(size_t change_count);
 
   // The next seven are in collection_state_edits.cc.

@@ -7,6 +7,7 @@
 #include "log/replicated_log.h"
 #include "metadata/collection_state.h"
 #include "metadata/import_edits.h"
+#include "metadata/restore_edits.h"
 
 namespace sivf {
 namespace {
@@ -49,6 +50,13 @@ EditLoad GetRemainingLoad(const EditLoad& limit, const proto::RowEdit& edit) {
   return {limit.byte_count - std::min(limit.byte_count, added.byte_count),
           edit.has_filter() ? limit.filter_weight - added.filter_weight
                             : UINT64_MAX};
+}
+
+// Returns the greatest load since an import's rank that leaves room for `edit`.
+EditLoad GetMaxImportLoad(const proto::Manifest& manifest,
+                          const proto::RowEdit& edit) {
+  return GetRemainingLoad({GetMaxEditBytes(manifest), kMaxImportFilterWeight},
+                          edit);
 }
 
 // Returns the tail rows that `edit` may change, each with its patch.
@@ -101,6 +109,8 @@ absl::Status CollectionState::EditRows(const proto::WriteRows& write) {
         "compaction",
         tail.GetRowCount()));
   }
+  SIVF_RETURN_IF_ERROR(CheckRestoreRecordEdits(
+      *manifest_, edits_.GetSnapshot(), GetMaxImportLoad(*manifest_, edit)));
   SIVF_RETURN_IF_ERROR(CheckEditHistory(edit));
   if (!superseded_ids.empty()) {
     SIVF_RETURN_IF_ERROR(ReserveHistory(superseded_ids.size()));
@@ -174,8 +184,7 @@ absl::Status CollectionState::CheckEditHistory(
 
 void CollectionState::FailImportsAtEditLimit(const proto::RowEdit& edit) {
   const EditSnapshot edits = edits_.GetSnapshot();
-  const EditLoad max_load = GetRemainingLoad(
-      {GetMaxEditBytes(*manifest_), kMaxImportFilterWeight}, edit);
+  const EditLoad max_load = GetMaxImportLoad(*manifest_, edit);
   if (!edits.GetLoadAfter(retention_.import_edit_index).Exceeds(max_load)) {
     return;
   }

@@ -7,6 +7,7 @@
 
 #include "metadata/job_edits.h"
 #include "metadata/manifest.h"
+#include "metadata/restore_edits.h"
 #include "metadata/state_limits.h"
 
 namespace sivf {
@@ -20,24 +21,12 @@ std::pair<LogIndex, LogIndex> GetRank(const proto::Job& job) {
 // Requires that the job exists.
 void FailImport(LogIndex job_id, const std::string& cause, LogIndex index,
                 proto::Manifest& manifest) {
-  proto::FinishJob finish;
-  finish.set_job_id(job_id);
-  finish.set_error_code(static_cast<int>(absl::StatusCode::kResourceExhausted));
-  finish.set_error_message(absl::StrFormat(
-      "too many rows were written since the import was created: %s; repeat the "
-      "import",
-      cause));
-  SIVF_CHECK(FinishJob(finish, index, manifest).ok());
-}
-
-// Requires that the job exists.
-void FailConflictingImport(LogIndex job_id, const std::string& cause,
-                           LogIndex index, proto::Manifest& manifest) {
-  proto::FinishJob finish;
-  finish.set_job_id(job_id);
-  finish.set_error_code(static_cast<int>(absl::StatusCode::kAlreadyExists));
-  finish.set_error_message(cause);
-  SIVF_CHECK(FinishJob(finish, index, manifest).ok());
+  FailJob(job_id,
+          absl::ResourceExhaustedError(absl::StrFormat(
+              "too many rows were written since the import was created: %s; "
+              "repeat the import",
+              cause)),
+          index, manifest);
 }
 
 // A later import that is not exclusive ranks like a later write, and so
@@ -52,29 +41,12 @@ void FailExclusiveImports(const proto::Job& published, LogIndex index,
     }
   }
   for (const LogIndex job_id : job_ids) {
-    FailConflictingImport(job_id,
-                          "another import or restore was published first, and "
-                          "this one requires an empty collection",
-                          index, manifest);
+    FailJob(job_id,
+            absl::AlreadyExistsError(
+                "another import or restore was published first, and this one "
+                "requires an empty collection"),
+            index, manifest);
   }
-}
-
-bool HasUnpublishedRestore(const proto::Manifest& manifest) {
-  return std::ranges::any_of(manifest.jobs(), [](const proto::Job& job) {
-    return job.has_import_record() && !job.restore_token().empty();
-  });
-}
-
-proto::Job MakePlaceholder(const std::string& restore_token, LogIndex index) {
-  proto::Job placeholder;
-  placeholder.set_job_id(index);
-  placeholder.set_update_index(index);
-  placeholder.set_kind(proto::Job::IMPORT);
-  placeholder.set_state(proto::Job::UPLOADING);
-  placeholder.set_is_exclusive(true);
-  placeholder.set_is_placeholder(true);
-  placeholder.set_restore_token(restore_token);
-  return placeholder;
 }
 
 // Returns the index in `record` of the file that `command` only gives new
@@ -113,9 +85,12 @@ std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
   const proto::Job* reference = FindJob(manifest, job_id);
   const auto rank =
       reference != nullptr ? GetRank(*reference) : std::pair(job_id, job_id);
+  const bool is_restore =
+      reference != nullptr && !reference->restore_token().empty();
   std::vector<LogIndex> job_ids;
   for (const proto::Job& job : manifest.jobs()) {
-    if (job.has_import_record() && GetRank(job) < rank) {
+    if (job.has_import_record() && GetRank(job) < rank &&
+        !(is_restore && HasRestoreRecord(manifest, job))) {
       job_ids.push_back(job.job_id());
     }
   }
@@ -153,7 +128,9 @@ absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
   }
   record.mutable_files()->MergeFrom(command.files());
   const uint64_t max_count = GetStateLimits(manifest).max_record_file_count();
-  if (std::cmp_greater(record.files_size(), max_count)) {
+  // A restoring collection refuses further writes instead.
+  if (std::cmp_greater(record.files_size(), max_count) &&
+      !HasRestoreRecord(manifest, *FindJob(manifest, command.job_id()))) {
     FailImport(command.job_id(),
                absl::StrFormat("their IDs fill %d files, expected at most %d",
                                record.files_size(), max_count),
@@ -162,29 +139,12 @@ absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
   return absl::OkStatus();
 }
 
-const proto::Job* FindRestore(const proto::Manifest& manifest,
-                              const std::string& restore_token) {
-  for (const proto::Job& job : manifest.jobs()) {
-    if (job.has_import_record() && job.restore_token() == restore_token) {
-      return &job;
-    }
-  }
-  return nullptr;
-}
-
-void StartRestoring(const std::string& restore_token,
-                    proto::Manifest& manifest) {
-  // The first entry of a log is its own, so no other job has this ID.
-  constexpr LogIndex kFirstIndex = 1;
-  proto::Job& job = *manifest.add_jobs();
-  job = MakePlaceholder(restore_token, kFirstIndex);
-  job.mutable_import_record()->set_spilled_index(kFirstIndex);
-  manifest.set_is_restoring(true);
-}
-
 absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
                                  size_t tail_row_count, LogIndex index,
                                  proto::Manifest& manifest) {
+  if (command.uses_restore_record()) {
+    return SubmitRestore(command, tail_row_count, index, manifest);
+  }
   std::optional<proto::ImportRecord> record;
   LogIndex rank_index = 0;
   const std::string& restore_token = command.job().restore_token();
@@ -198,23 +158,14 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
       record = **source;
       rank_index = GetRankIndex(*FindJob(manifest, command.rank_job_id()));
     }
-  } else if (const proto::Job* attempt = FindRestore(manifest, restore_token)) {
-    if (!attempt->is_placeholder() &&
-        attempt->job_id() != command.rank_job_id()) {
-      return absl::AbortedError("a restore of the same backup is running");
+  } else {
+    SIVF_ASSIGN_OR_RETURN(
+        const std::optional<proto::Job> attempt,
+        ReplaceLegacyRestore(command, tail_row_count, index, manifest));
+    if (attempt.has_value()) {
+      record = attempt->import_record();
+      rank_index = GetRankIndex(*attempt);
     }
-    record = attempt->import_record();
-    rank_index = GetRankIndex(*attempt);
-    FailConflictingImport(
-        attempt->job_id(),
-        "another restore of the same backup replaced this one", index,
-        manifest);
-  } else if (tail_row_count > 0 || !manifest.current_fingerprint().empty()) {
-    return absl::AlreadyExistsError(
-        "the collection exists with rows or a model, expected neither");
-  } else if (command.rank_job_id() != 0) {
-    return absl::InvalidArgumentError(
-        "rank_job_id is not an unpublished restore; repeat the restore");
   }
   SIVF_RETURN_IF_ERROR(SubmitJob(command, index, manifest));
   proto::Job& job = *manifest.mutable_jobs()->rbegin();
@@ -236,50 +187,40 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
   return absl::OkStatus();
 }
 
-absl::Status FinishJobKeepingRecord(const proto::FinishJob& command,
-                                    LogIndex index, proto::Manifest& manifest) {
-  const proto::Job* job = FindJob(manifest, command.job_id());
-  if (job == nullptr || job->restore_token().empty() ||
-      !job->has_import_record() || job->is_placeholder() ||
-      command.error_code() == 0) {
-    return FinishJob(command, index, manifest);
-  }
-  if (command.error_code() ==
-      static_cast<int>(absl::StatusCode::kAlreadyExists)) {
-    const bool has_started_restoring = job->has_started_restoring();
-    SIVF_RETURN_IF_ERROR(FinishJob(command, index, manifest));
-    if (has_started_restoring && !HasUnpublishedRestore(manifest)) {
-      manifest.set_is_restoring(false);
-    }
-    return absl::OkStatus();
-  }
-  proto::Job placeholder = MakePlaceholder(job->restore_token(), index);
-  placeholder.set_rank_index(GetRankIndex(*job));
-  *placeholder.mutable_import_record() = job->import_record();
-  SIVF_RETURN_IF_ERROR(FinishJob(command, index, manifest));
-  *manifest.add_jobs() = std::move(placeholder);
-  return absl::OkStatus();
-}
-
 absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
                                    LogIndex index, proto::Manifest& manifest) {
   const proto::Job* job = FindJob(manifest, command.job_id());
   if (job == nullptr || job->kind() != proto::Job::IMPORT) {
     return absl::OkStatus();
   }
+  const bool is_restore = !job->restore_token().empty();
   FailExclusiveImports(*job, index, manifest);
   for (proto::Job& other : *manifest.mutable_jobs()) {
     if (!other.has_import_record()) continue;
     other.mutable_import_record()->clear_has_only_later_rows();
     other.mutable_import_record()->set_publication_index(index);
   }
-  if (!HasUnpublishedRestore(manifest)) manifest.set_is_restoring(false);
+  if (FindRestoreRecord(manifest) != nullptr
+          ? is_restore
+          : !HasUnpublishedRestore(manifest)) {
+    EndRestoring(index, manifest);
+  }
   for (const LogIndex job_id : ListEarlierImports(manifest, command.job_id())) {
     const auto extension = std::ranges::find(
         command.earlier_imports(), job_id, &proto::ExtendImportRecord::job_id);
+    const proto::Job& earlier = *FindJob(manifest, job_id);
+    if (earlier.is_restore_record() &&
+        (extension == command.earlier_imports().end() ||
+         std::cmp_greater(
+             earlier.import_record().files_size() + extension->files_size(),
+             GetStateLimits(manifest).max_record_file_count()))) {
+      return absl::InvalidArgumentError(
+          "the collection is being restored, and its record of writes has no "
+          "room for the IDs of this import; repeat it after the restore");
+    }
     if (extension != command.earlier_imports().end()) {
       SIVF_RETURN_IF_ERROR(ExtendImportRecord(*extension, index, manifest));
-    } else if (FindJob(manifest, job_id)->rank_index() != 0 &&
+    } else if (earlier.rank_index() != 0 &&
                !command.earlier_imports().empty()) {
       // The job may have inherited its record after the controller listed the
       // earlier imports. All extensions have the same IDs.

@@ -3,8 +3,8 @@
 // A record holds everything that ranks above an unpublished import: the later
 // writes, in the change history and then in files, and the IDs of the later
 // imports that were published first. An import whose record cannot be kept
-// complete fails. After an error the manifest is unspecified, so callers edit a
-// copy.
+// complete fails; for restores, see restore_edits.h. After an error the
+// manifest is unspecified, so callers edit a copy.
 
 #pragma once
 
@@ -29,40 +29,24 @@ LogIndex GetRankIndex(const proto::Job& job);
 absl::StatusOr<const proto::ImportRecord*> GetImportRecord(
     const proto::Manifest& manifest, LogIndex job_id);
 
-// Returns the IDs of the imports with a record that rank below `job_id`.
+// Returns the IDs of the imports with a record that rank below `job_id`,
+// without those that its publication as a restore ends.
 std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
                                          LogIndex job_id);
 
 absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
                                 LogIndex index, proto::Manifest& manifest);
 
-// Returns the unpublished restore with `restore_token`, or null.
-const proto::Job* FindRestore(const proto::Manifest& manifest,
-                              const std::string& restore_token);
-
-// Edits the initial manifest of a collection that a restore creates. Its
-// placeholder lets every write rank above that restore.
-void StartRestoring(const std::string& restore_token,
-                    proto::Manifest& manifest);
-
-// Submits the job of `command`. A restore fails an unpublished attempt with the
-// same token and continues its record, or returns Aborted if that attempt is
-// neither a placeholder nor `rank_job_id`. Without one, it returns
-// AlreadyExists if the collection has a model or `tail_row_count` is positive.
+// Submits the job of `command`. An import continues the record of
+// `rank_job_id`, if any. For a restore, see SubmitRestore.
 absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
                                  size_t tail_row_count, LogIndex index,
                                  proto::Manifest& manifest);
 
-// Finishes the job of `command`. The record of an unpublished restore moves to
-// a placeholder job, which expires like any abandoned upload. That of one
-// which fails with AlreadyExists does not, since it lacks a conflicting write;
-// such a refusal also undoes the job's change of `is_restoring`.
-absl::Status FinishJobKeepingRecord(const proto::FinishJob& command,
-                                    LogIndex index, proto::Manifest& manifest);
-
 // If `command` publishes an import, fails the exclusive imports that conflict
-// with it, and adds its IDs to the records of the earlier imports. Clears
-// `is_restoring` unless a restore remains unpublished.
+// with it, and adds its IDs to the records of the earlier imports. Returns
+// InvalidArgument if that of a restoring collection has no room for them. A
+// restore ends that state.
 absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
                                    LogIndex index, proto::Manifest& manifest);
 

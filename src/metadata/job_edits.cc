@@ -23,7 +23,9 @@ absl::StatusOr<proto::Job*> EditJob(LogIndex job_id, LogIndex index,
 }
 
 absl::Status CheckUploading(const proto::Job& job) {
-  if (job.state() == proto::Job::UPLOADING) return absl::OkStatus();
+  if (job.state() == proto::Job::UPLOADING && !job.is_restore_record()) {
+    return absl::OkStatus();
+  }
   return absl::InvalidArgumentError(
       job.state() == proto::Job::FAILED
           ? absl::StrFormat("the job has failed: %s", job.error_message())
@@ -228,6 +230,15 @@ absl::Status FinishJob(const proto::FinishJob& command, LogIndex index,
   job->clear_import_record();
   ExpireOldestFinishedJob(manifest);
   return absl::OkStatus();
+}
+
+void FailJob(LogIndex job_id, const absl::Status& error, LogIndex index,
+             proto::Manifest& manifest) {
+  proto::FinishJob finish;
+  finish.set_job_id(job_id);
+  finish.set_error_code(error.raw_code());
+  finish.set_error_message(std::string(error.message()));
+  SIVF_CHECK(FinishJob(finish, index, manifest).ok());
 }
 
 }  // namespace sivf

@@ -42,4 +42,8 @@ absl::Status PublishJob(const proto::CommitTransactions& commit, LogIndex index,
 absl::Status FinishJob(const proto::FinishJob& command, LogIndex index,
                        proto::Manifest& manifest);
 
+// Finishes a job with `error`. Requires that it exists.
+void FailJob(LogIndex job_id, const absl::Status& error, LogIndex index,
+             proto::Manifest& manifest);
+
 }  // namespace sivf

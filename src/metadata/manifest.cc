@@ -50,7 +50,7 @@ bool IsFinished(const proto::Job& job) {
 
 bool HasUnpublishedFiles(const proto::Job& job) {
   return job.kind() != proto::Job::BACKUP && !IsFinished(job) &&
-         !job.is_published();
+         !job.is_published() && !job.is_restore_record();
 }
 
 const proto::Job* FindOwnerJob(const proto::Manifest& manifest,

@@ -235,10 +235,13 @@ struct ImportConditions {
   // The collection has no rows. The job fails if an earlier import, or another
   // one with this condition or a `restore_token`, is published first.
   bool requires_empty = false;
-  // Unless empty, identifies a backup, and the job fails as above. It replaces
-  // an unpublished attempt with this token, whose rank it inherits. Without
-  // one, the collection has neither rows nor a model.
+  // Unless empty, identifies a backup, and the job fails as above. It ranks as
+  // of the start of the collection's restoring state, and replaces a running
+  // attempt with this token. Before that state, the collection has neither rows
+  // nor a model.
   std::string restore_token;
+  // If false, a restore yields InvalidArgument instead of starting that state.
+  bool may_start_restoring = true;
   // Unless empty, an unpublished import whose superseding writes also supersede
   // this one.
   std::string rank_job_id;
@@ -498,6 +501,9 @@ class Service {
 
   // Restarts the timeout after which a job that waits for its client expires.
   virtual Task<absl::Status> RenewJob(std::string job_id) = 0;
+
+  // Lets a backup succeed unless it has finished, and releases its snapshot.
+  virtual Task<absl::Status> CompleteBackup(std::string job_id) = 0;
 
   // Fails the job unless it has finished. A failed job publishes nothing more.
   virtual Task<absl::Status> CancelJob(std::string job_id) = 0;

@@ -230,15 +230,22 @@ absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body) {
 
 absl::StatusOr<ImportConditions> DecodeImportRequest(std::string_view body) {
   ImportConditions conditions;
+  std::optional<bool> requires_empty;
   SIVF_RETURN_IF_ERROR(DecodeObject(
       body,
       {{"require_unwritten", MakeBoolDecoder(conditions.requires_unwritten)},
-       {"require_empty", MakeBoolDecoder(conditions.requires_empty)},
+       {"require_empty", MakeBoolDecoder(requires_empty)},
        {"restore_token", MakeTokenDecoder(conditions.restore_token)},
        {"rank_job_id", MakeTokenDecoder(conditions.rank_job_id)},
        {"idle_timeout_ms",
         MakeIntegerDecoder(conditions.idle_timeout_ms, 1s / 1ms,
                            kMaxUploadTimeout / 1ms)}}));
+  conditions.requires_empty = requires_empty.value_or(false);
+  // This is the request of `sivf restore` 0.3.0, which creates its job before
+  // it checks the target, and never ends the restoring state.
+  conditions.may_start_restoring = conditions.restore_token.empty() ||
+                                   requires_empty.value_or(true) ||
+                                   conditions.idle_timeout_ms != 0;
   return conditions;
 }
 

@@ -65,6 +65,7 @@ constexpr auto kRoutes = std::to_array<Route>({
     // A read-only key may use these two only for a backup.
     {"DELETE", "/v1/jobs/{job_id}", kRead, BindCancelJob},
     {"POST", "/v1/jobs/{job_id}/renew", kRead, BindRenewJob},
+    {"POST", "/v1/jobs/{job_id}/complete", kRead, BindCompleteBackup},
     {"PUT", "/v1/jobs/{job_id}/parts/{index}", kWrite, BindAddRowPart},
     {"PUT", "/v1/jobs/{job_id}/centroid_parts/{index}", kWrite,
      BindAddCentroidPart},

@@ -509,6 +509,10 @@ BoundCall BindRenewJob(CallArguments arguments) {
   return BindJobCall(arguments, &Service::RenewJob);
 }
 
+BoundCall BindCompleteBackup(CallArguments arguments) {
+  return BindJobCall(arguments, &Service::CompleteBackup);
+}
+
 BoundCall BindCancelJob(CallArguments arguments) {
   return BindJobCall(arguments, &Service::CancelJob);
 }

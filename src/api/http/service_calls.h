@@ -76,6 +76,7 @@ BoundCall BindReadCentroidPart(CallArguments arguments);
 BoundCall BindListJobs(CallArguments arguments);
 BoundCall BindDescribeJob(CallArguments arguments);
 BoundCall BindRenewJob(CallArguments arguments);
+BoundCall BindCompleteBackup(CallArguments arguments);
 BoundCall BindCancelJob(CallArguments arguments);
 
 }  // namespace sivf

@@ -84,6 +84,20 @@ std::vector<std::vector<NodeId>> FindPartHolders(const Snapshot& snapshot) {
   return holders;
 }
 
+// The result is valid until the collection's next entry is applied.
+absl::StatusOr<const proto::Job*> FindBackupJob(const Collection& collection,
+                                                LogIndex job_id) {
+  const proto::Job* job =
+      FindJob(*collection.GetLatestSnapshot().manifest, job_id);
+  if (job == nullptr) {
+    return absl::NotFoundError("the job does not exist or has expired");
+  }
+  if (job->kind() != proto::Job::BACKUP) {
+    return absl::InvalidArgumentError("the job is not a backup");
+  }
+  return job;
+}
+
 RowBatch CopyCentroids(const RoutingModel& model, size_t begin, size_t end) {
   const auto values = model.GetCentroids().GetRows(begin, end - begin).values;
   return {model.GetDimension(),
@@ -175,22 +189,29 @@ Service::Result<RowBatch> Coordinator::ReadBackupPart(std::string job_id,
                            [&] { return CopyCentroids(*model, begin, end); });
 }
 
+Task<absl::Status> Coordinator::CompleteBackup(std::string job_id) {
+  const MonotonicTime deadline = GetRequestDeadline();
+  SIVF_CO_ASSIGN_OR_RETURN(const JobReference reference,
+                           co_await ResolveJob(job_id, deadline));
+  SIVF_CO_RETURN_IF_ERROR(
+      FindBackupJob(*reference.collection, reference.job_id).status());
+  proto::Command command;
+  command.mutable_finish_job()->set_job_id(reference.job_id);
+  co_return (co_await reference.collection->Propose(command, deadline))
+      .status();
+}
+
 absl::StatusOr<Snapshot> Coordinator::GetBackupSnapshot(
     const JobReference& reference) const {
   const Collection& collection = *reference.collection;
   const auto pin = collection.GetPins().find(reference.job_id);
   if (pin != collection.GetPins().end()) return pin->second;
-  const proto::Job* job =
-      FindJob(*collection.GetLatestSnapshot().manifest, reference.job_id);
-  if (job == nullptr) {
-    return absl::NotFoundError("the job does not exist or has expired");
-  }
-  if (job->kind() != proto::Job::BACKUP) {
-    return absl::InvalidArgumentError("the job is not a backup");
-  }
+  SIVF_ASSIGN_OR_RETURN(const proto::Job* job,
+                        FindBackupJob(collection, reference.job_id));
   if (IsFinished(*job)) {
-    return absl::InvalidArgumentError("the backup has ended: " +
-                                      job->error_message());
+    return absl::InvalidArgumentError(absl::StrFormat(
+        "the backup has ended: %s",
+        job->error_code() == 0 ? "it is complete" : job->error_message()));
   }
   return absl::UnavailableError(absl::StrFormat(
       "node %s lacks snapshot %d of the backup, because it started later or "

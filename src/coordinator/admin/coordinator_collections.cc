@@ -218,6 +218,7 @@ Service::Result<proto::CatalogEntry> Coordinator::AddCatalogEntry(
     if (planned.ok()) {
       planned->set_restore_token(restore_token);
       planned->set_starts_restoring(!restore_token.empty());
+      planned->set_has_restore_record(!restore_token.empty());
     }
     return planned;
   };
@@ -402,6 +403,7 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
     cluster.collections.back().recall =
         recall_sampler_.GetMeasuredRecall(snapshot);
     for (const proto::Job& job : snapshot.manifest->jobs()) {
+      if (job.is_restore_record()) continue;
       ++cluster.collections.back().job_counts[{job.kind(), job.state()}];
     }
     AddSegmentHealth(*snapshot.manifest, *view, cluster.collections.back());

@@ -13,6 +13,7 @@
 #include "metadata/import_edits.h"
 #include "metadata/import_parts.h"
 #include "metadata/manifest.h"
+#include "metadata/restore_edits.h"
 #include "service/expired_job.h"
 
 namespace sivf {
@@ -62,6 +63,19 @@ bool IsCreatedByRestore(const ClusterView& view, const Collection& collection,
   const auto entry = view.collections.find(collection.GetId());
   return !restore_token.empty() && entry != view.collections.end() &&
          entry->second.restore_token() == restore_token;
+}
+
+absl::Status MakeEarlierWritesError(const std::string& name,
+                                    bool follows_earlier_restore) {
+  return absl::AlreadyExistsError(absl::StrFormat(
+      "collection %s exists with upserts or deletes that followed the start of "
+      "%s",
+      name,
+      follows_earlier_restore
+          ? "an earlier restore, whose record has ended, so this one could "
+            "undo them; restore under another name, or delete the collection"
+          : "this import, which could undo them; create the collection first, "
+            "or stop its writers until the import has started"));
 }
 
 // Also describes the rows in `info`. If a row exceeds kMaxAttributeRecordBytes
@@ -136,7 +150,9 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
   submit.mutable_job()->set_is_exclusive(is_exclusive);
   submit.mutable_job()->set_upload_timeout_ms(conditions.idle_timeout_ms);
   submit.mutable_job()->set_restore_token(conditions.restore_token);
-  submit.set_starts_restoring(!conditions.restore_token.empty());
+  submit.set_uses_restore_record(!conditions.restore_token.empty());
+  submit.set_starts_restoring(!conditions.restore_token.empty() &&
+                              conditions.may_start_restoring);
   submit.mutable_job()->set_replaces_no_rows(conditions.requires_unwritten);
   std::optional<CollectionId> rank_collection_id;
   if (!conditions.rank_job_id.empty()) {
@@ -164,10 +180,14 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
   // above the job. Its ID is disclosed only once they have passed.
   SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
                            co_await ResolveJob(job_id, deadline));
-  const proto::Job* stored =
-      FindJob(*job.collection->GetLatestSnapshot().manifest, job.job_id);
+  const auto manifest = job.collection->GetLatestSnapshot().manifest;
+  const proto::Job* stored = FindJob(*manifest, job.job_id);
   const LogIndex rank_index =
       stored == nullptr ? job.job_id : GetRankIndex(*stored);
+  const proto::Job* record = FindRestoreRecord(*manifest);
+  const bool is_record_incomplete = !conditions.restore_token.empty() &&
+                                    record != nullptr &&
+                                    record->lacks_earlier_writes();
   absl::Status status;
   if (rank_collection_id.has_value() &&
       *rank_collection_id != job.collection->GetId()) {
@@ -175,17 +195,14 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
   }
   const bool is_created_by_restore = IsCreatedByRestore(
       *directory_.GetView(), *job.collection, conditions.restore_token);
-  if (status.ok() && (conditions.requires_unwritten || is_created_by_restore)) {
+  if (status.ok() && (conditions.requires_unwritten || is_created_by_restore ||
+                      is_record_incomplete)) {
     const absl::StatusOr<Snapshot> snapshot =
         co_await job.collection->GetFreshSnapshot(deadline);
     status = snapshot.status();
     if (snapshot.ok() && snapshot->first_write_index < rank_index) {
-      status = absl::AlreadyExistsError(absl::StrFormat(
-          "collection %s exists with upserts or deletes that followed the "
-          "start of this import, which could undo them; %screate the "
-          "collection first, or stop its writers until the import has started",
-          name,
-          is_created_by_restore ? "delete the collection, and then " : ""));
+      status = MakeEarlierWritesError(
+          name, is_created_by_restore || is_record_incomplete);
     }
   }
   if (status.ok() && conditions.requires_empty) {
@@ -199,12 +216,7 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
     }
   }
   if (status.ok()) co_return job_id;
-  // The retry of a restore needs the record that this job has taken over.
-  if (!conditions.restore_token.empty() && rank_index != job.job_id &&
-      !absl::IsAlreadyExists(status)) {
-    co_return status;
-  }
-  // Unlike a cancellation, this code leaves no record for another attempt.
+  // Unlike a cancellation, this code undoes the job's start of `is_restoring`.
   proto::Command refusal;
   proto::FinishJob& finish = *refusal.mutable_finish_job();
   finish.set_job_id(job.job_id);
@@ -316,7 +328,9 @@ Service::Result<JobDescription> Coordinator::DescribeJob(std::string job_id,
     const proto::Job* job =
         FindJob(*collection.GetLatestSnapshot().manifest, reference.job_id);
     if (collection.IsClosed()) co_return MakeUnknownJobError(job_id);
-    if (job == nullptr) co_return MarkJobExpired(MakeUnknownJobError(job_id));
+    if (job == nullptr || job->is_restore_record()) {
+      co_return MarkJobExpired(MakeUnknownJobError(job_id));
+    }
     if (IsFinished(*job) || context_.loop.GetTime() >= wait_end) {
       co_return MakeJobDescription(collection, *job);
     }
@@ -343,6 +357,7 @@ Service::Result<std::vector<JobDescription>> Coordinator::ListJobs(
     const proto::Manifest& manifest = *collection->GetLatestSnapshot().manifest;
     if (collection->IsClosed() || manifest.is_dropped()) continue;
     for (const proto::Job& job : manifest.jobs()) {
+      if (job.is_restore_record()) continue;
       jobs.push_back(MakeJobDescription(*collection, job));
     }
   }

@@ -1,0 +1,93 @@
+"""Whatever a restoring collection accepts, its restore stays repeatable and undoes no write."""
+
+import numpy as np
+import pytest
+
+from support.attributes import MirroredCollection, assert_stored_rows_equal, get_row_bits
+from support.backups import SCHEMA, generate_rows
+from support.client import Collection
+from support.workload import DIMENSION, assert_error, import_vectors
+from test_backup import assert_reads_are_refused, target  # noqa: F401
+from test_backup_stream import run_with_stream
+
+# The limit on updates by filter since the start of a restore.
+MAX_UPDATE_COUNT = 256
+
+
+@pytest.fixture(params=["absent", "existing"])
+def failed_restore(request, collection, target) -> tuple[Collection, bytes, dict]:  # noqa: F811
+    """A target whose restore has failed, the complete stream, and the rows to expect from it."""
+    collection.create(DIMENSION, attributes=SCHEMA)
+    mirror = MirroredCollection(collection)
+    mirror.upsert(*generate_rows(range(200), seed=1))
+    stream = run_with_stream("backup", collection).stdout
+    if request.param == "existing":
+        target.create(DIMENSION, attributes=SCHEMA)
+    assert run_with_stream("restore", target, input=stream[:-1]).returncode == 1
+    target.delete([7])
+    del mirror.rows[7]
+    return target, stream, get_row_bits(mirror.rows)
+
+
+def restore_stream(collection: Collection, stream: bytes) -> None:
+    result = run_with_stream("restore", collection, input=stream)
+    assert result.returncode == 0, result.stderr
+
+
+def list_jobs(collection: Collection) -> list[dict]:
+    jobs = collection.client.call("GET", "/v1/jobs")["jobs"]
+    return [job for job in jobs if job["collection"] == collection.name]
+
+
+def test_no_job_can_be_cancelled_to_end_the_record(failed_restore):
+    restored, stream, expected_rows = failed_restore
+    (job,) = list_jobs(restored)
+    assert job["state"] == "failed"
+    record_path = f"/v1/jobs/{job['job_id'].rpartition('-')[0]}-1"
+    assert_error(restored.client.send("DELETE", record_path), 404, "NOT_FOUND")
+
+    restore_stream(restored, stream)
+    assert_stored_rows_equal(restored, expected_rows)
+
+
+def test_updates_beyond_the_limit_are_refused_until_the_publication(failed_restore):
+    restored, stream, expected_rows = failed_restore
+    update = {"filter": {"field": "name", "eq": "absent"}, "attributes": {"price": 1}}
+    for _ in range(MAX_UPDATE_COUNT):
+        restored.post("update", **update)
+    assert_error(restored.send("update", **update), 429, "RESOURCE_EXHAUSTED", "being restored")
+
+    restore_stream(restored, stream)
+    assert_stored_rows_equal(restored, expected_rows)
+
+
+def test_import_does_not_end_the_state_and_wins_over_the_backup(failed_restore):
+    restored, stream, expected_rows = failed_restore
+    import_vectors(restored, np.ones((5, DIMENSION), np.float32), "--first-id", 198)
+    assert_reads_are_refused(restored)
+
+    restore_stream(restored, stream)
+    imported_ids = range(198, 203)
+    assert restored.get_rows(imported_ids) == dict.fromkeys(imported_ids, [1.0] * DIMENSION)
+    assert restored.describe()["row_count"] == len(expected_rows.keys() | imported_ids)
+
+
+def test_patched_settings_win_over_the_backup(failed_restore):
+    restored, stream, expected_rows = failed_restore
+    settings = {"target_recall": 0.9, "auto_compaction": False, "layout": "row_range"}
+    restored.client.call("PATCH", restored.path, {"attributes": {"size": "integer"}, **settings})
+
+    restore_stream(restored, stream)
+    assert_stored_rows_equal(restored, expected_rows)
+    description = restored.describe()
+    assert description["attributes"] == SCHEMA | {"size": "integer"}
+    assert {name: description[name] for name in settings} == settings
+
+
+def test_request_of_release_0_3_0_leaves_an_existing_collection_readable(collection):
+    collection.create(DIMENSION)
+    response = collection.send(
+        "imports", require_unwritten=False, require_empty=False, restore_token="backup"
+    )
+    assert_error(response, 400, "INVALID_ARGUMENT", "release 0.3.0")
+    assert collection.get_rows([1]) == {}
