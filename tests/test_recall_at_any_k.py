@@ -160,3 +160,19 @@ def test_recall_holds_after_an_upgrade(start_cluster, release_variable, is_calib
         cluster.get_collection("views"), BruteForce("l2", view_rows), view_queries, 1
     )
     wait_until(lambda: meter.measure_recall().recall >= TARGET_RECALL, "k = 1 is calibrated")
+
+
+@pytest.mark.release_only
+def test_k_above_the_square_of_the_dimension_reaches_target_recall(collection: Collection) -> None:
+    row_count, target_recall = 330_000, 0.8
+    random = np.random.default_rng(2)
+    vectors = random.standard_normal((row_count + 100, 8))
+    vectors = (vectors * random.lognormal(0, 0.5, (len(vectors), 1))).astype(np.float32)
+    rows, queries = np.split(vectors, [row_count])
+    collection.create(8, metric="dot", target_recall=target_recall)
+    import_vectors(collection, rows)
+
+    for k in (1000, 5000):
+        measurement = RecallMeter(collection, BruteForce("dot", rows), queries, k).measure_recall()
+        print(f"k={k}: {measurement}")
+        assert measurement.recall >= target_recall, measurement

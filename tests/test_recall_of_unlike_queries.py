@@ -45,7 +45,7 @@ def test_means_of_offset_rows_reach_target_recall_from_the_first_query(
 
     means = draw_means(random, rows, (600, 64))
     measurement = measure_recall(collection, "l2", rows, means, 10)
-    assert measurement.recall + 3 * measurement.standard_error >= TARGET_RECALL
+    assert measurement.recall >= TARGET_RECALL, measurement
     # The level of the central queries does not apply to the others.
     assert measure_recall(collection, "l2", rows, rows[:200], 10).scanned_share < 0.4
 
@@ -118,3 +118,22 @@ def test_dot_search_finds_upserted_long_rows_without_a_calibration(
         measurement = measure_recall(collection, "dot", rows, queries, k)
         assert measurement.recall >= TARGET_RECALL
         assert measurement.scanned_share < max_share
+
+
+def test_short_rows_at_the_mean_of_long_rows_reach_target_recall(collection: Collection) -> None:
+    """The short rows are central queries, but no mean of rows resembles them."""
+    row_count, dimension = 24_000, 256
+    random = np.random.default_rng(3)
+    shape = (row_count + 600, dimension)
+    vectors = random.standard_normal(shape)
+    vectors += 3 * random.standard_normal((30, dimension))[random.integers(30, size=len(vectors))]
+    vectors[::2] *= 1e30
+    rows = vectors[:row_count].astype(np.float32)
+    collection.create(dimension, list_count=512)
+    import_vectors(collection, rows)
+
+    is_short = np.arange(row_count) % 2 == 1
+    meter = RecallMeter(collection, BruteForce("l2", rows), rows[is_short][:300], 10, is_short)
+    measurement = meter.measure_recall()
+    print(measurement)
+    assert measurement.recall >= TARGET_RECALL, measurement

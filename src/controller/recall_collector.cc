@@ -2,6 +2,7 @@
 
 #include <array>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <utility>
 #include <vector>
@@ -24,12 +25,18 @@ void LogLevelChanges(std::string_view collection_name,
   for (size_t index = 0; index < SearchClass::kCount; ++index) {
     const SearchClass changed = SearchClass::FromIndex(index);
     if (previous.GetLevel(changed) == current.GetLevel(changed)) continue;
+    std::string options;
+    for (size_t bit = 0; bit < kSelectionOptionNames.size(); ++bit) {
+      if (((changed.selection_mask >> bit) & 1) == 0) continue;
+      options.append(kSelectionOptionNames[bit]).append(" and ");
+    }
     LogInfo(
         "collection %s: audits changed the effort level of %s%s searches with "
-        "k up to %d from %d to %d",
+        "%sk up to %d from %d to %d",
         collection_name, kTypeNames[static_cast<size_t>(changed.type)],
-        changed.has_filter ? " filtered" : "", kBucketKs[changed.bucket],
-        previous.GetLevel(changed), current.GetLevel(changed));
+        changed.has_filter ? " filtered" : "", options,
+        kBucketKs[changed.bucket], previous.GetLevel(changed),
+        current.GetLevel(changed));
   }
 }
 

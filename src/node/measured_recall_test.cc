@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "coordinator/recall/reference_search.h"
@@ -31,6 +33,21 @@ class MeasuredRecallTest : public testing::Test {
     return results.value().at(0);
   }
 
+  SearchResult SelectHits(const RowBatch& query, const SearchOptions& options,
+                          const HitOptions& hit_options) {
+    SearchRequest request{
+        .options = options,
+        .arrival_time =
+            nodes_.GetContext(collection_.GetClientIndex()).loop.GetTime(),
+        .hit_options = hit_options};
+    if (!query.values.empty())
+      request.queries = MakeRequestVectors(query.GetVectors());
+    return collection_
+        .Call(&Service::Search, MaintainedCollection::kName, request)
+        .value()
+        .at(0);
+  }
+
   MeasuredRecall GetMeasuredRecall(size_t node_index) {
     return nodes_
         .Call(node_index, &Service::DescribeCollection,
@@ -42,7 +59,7 @@ class MeasuredRecallTest : public testing::Test {
   // Makes the client's node report 100 samples of each class with k = 50 at
   // each poll. They have a recall of 0.8 below `needed_level`, and 1 from
   // there.
-  void ReportSamples(EffortLevel needed_level) {
+  void ReportSamples(EffortLevel needed_level, uint32_t selection_mask = 0) {
     proto::RecallSample sample;
     sample.set_collection_id(collection_.GetCollection().GetId());
     *sample.mutable_conditions() =
@@ -54,8 +71,10 @@ class MeasuredRecallTest : public testing::Test {
     proto::ExchangeRecallResponse response;
     for (const QueryType type :
          {QueryType::kOrdinary, QueryType::kUnusual, QueryType::kCentral}) {
-      sample.set_class_index(
-          SearchClass{.bucket = FindBucket(50), .type = type}.GetIndex());
+      sample.set_class_index(SearchClass{.bucket = FindBucket(50),
+                                         .type = type,
+                                         .selection_mask = selection_mask}
+                                 .GetIndex());
       for (int i = 0; i < 100; ++i) *response.add_samples() = sample;
     }
     nodes_.GetContext(collection_.GetClientIndex())
@@ -92,6 +111,56 @@ TEST_F(MeasuredRecallTest, EveryNodeShowsTheTrueRecallOfAllNodesQueries) {
     EXPECT_NEAR(measured.mean_recall, recall_sum / kQueryCount, 1e-12);
   }
   EXPECT_EQ(collection_.GetCollection().GetLatestSnapshot().index, index);
+}
+
+TEST_F(MeasuredRecallTest, AuditsMeasureTheHitsThatTheOptionsSelect) {
+  constexpr size_t kQueryCount = 60;
+  double recall_sum = 0;
+  std::set<uint32_t> selection_masks;
+  const auto search = [&](const RowBatch& query, const HitOptions& hit_options,
+                          std::span<const Hit> expected) {
+    const SearchResult result =
+        SelectHits(query, {.k = kHitCount}, hit_options);
+    nodes_.RunFor(2s);
+    recall_sum += ComputeSampleRecall(result.hits, expected, kHitCount).value();
+    selection_masks.insert(
+        SearchClass::FromIndex(result.class_index.value()).selection_mask);
+  };
+  for (RowId id = 0; id < kQueryCount; ++id) {
+    const std::vector<Hit> neighbors = collection_.FindNearestRows(
+        collection_.GetExpectedRows().at(id), kHitCount + 1);
+    search({}, {.row_id = id}, std::span(neighbors).subspan(1));
+    const RowBatch query = collection_.GenerateRows(0, 1);
+    const std::vector<Hit> hits =
+        collection_.FindNearestRows(query.values, 3 * kHitCount);
+    search(query, {.max_distance = hits[2].distance}, std::span(hits).first(3));
+    search(query, {.search_after = hits[(2 * kHitCount) - 1]},
+           std::span(hits).last(kHitCount));
+  }
+  nodes_.RunFor(5s);
+
+  EXPECT_THAT(
+      selection_masks,
+      testing::ElementsAre(kIdSelection, kCursorSelection, kDistanceSelection));
+  const MeasuredRecall measured = GetMeasuredRecall(0);
+  EXPECT_EQ(measured.sample_count, 3 * kQueryCount);
+  EXPECT_NEAR(measured.mean_recall, recall_sum / (3 * kQueryCount), 1e-12);
+}
+
+TEST_F(MeasuredRecallTest, RaisedLevelOfASelectionAppliesToAllOfItsRounds) {
+  ReportSamples(kAllListsLevel, kCursorSelection);
+  nodes_.RunFor(30s);
+  const RowBatch query = collection_.GenerateRows(0, 1);
+  const Hit cursor = collection_.FindNearestRows(query.values, 100).back();
+  const uint32_t list_count = collection_.GetManifest().models(0).list_count();
+
+  // Two rounds each scan most of the collection.
+  const SearchResult page =
+      SelectHits(query, {.k = 50}, {.search_after = cursor});
+  EXPECT_GE(page.stats.probe_count, list_count * 3 / 4);
+  EXPECT_GE(page.stats.scanned_row_count, 2 * 5000 * 3 / 4);
+  EXPECT_LT(SelectHits(query, {.k = 50}, {}).stats.probe_count,
+            page.stats.probe_count);
 }
 
 TEST_F(MeasuredRecallTest, AuditsCountInNoMetricOfTheUsersSearches) {

@@ -132,7 +132,8 @@ std::vector<EffortLevel> FitBucketLevels(const CalibrationTrials& trials,
         row_count < kSmallRowCount && level < kMinSmallBoundingLevel;
     levels.push_back(is_unreliable ? 0 : level);
   }
-  const EffortLevel last = levels.empty() ? kAllListsLevel : levels.back();
+  EffortLevel last = levels.empty() ? kAllListsLevel : levels.back();
+  if (last == 0 && type != QueryType::kCentral) last = kUnboundedLevel;
   for (EffortLevel count = 1; levels.size() < kBucketKs.size(); ++count) {
     const EffortLevel increase = type == QueryType::kCentral
                                      ? count * kCentralLevelsPerBucket

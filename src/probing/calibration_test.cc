@@ -90,6 +90,13 @@ TEST(FitBucketLevelsTest, ReservesLevelZeroForTrialsWithoutALowerLimit) {
   EXPECT_EQ(FitFirstBucket(MakeSeries(0.04), 0.95, kRowCount - 1), 0);
 }
 
+TEST(FitBucketLevelsTest, ExtrapolatesFromTheEffortOfLevelZero) {
+  const std::vector<EffortLevel> levels =
+      FitBucketLevels({.unseen_items = {MakeSeries(0.01)}}, 0.95, kRowCount);
+  EXPECT_EQ(levels[0], 0);
+  EXPECT_GT(levels[1], kUnboundedLevel);
+}
+
 TEST(FitBucketLevelsTest, HoldsTheQueriesWithTheMostListsToTheTarget) {
   std::vector<LevelTrial> series = MakeSeries(0.19);
   std::fill(series.begin() + 100, series.end(), LevelTrial{});

@@ -14,6 +14,8 @@ constexpr double kFirstPercentileShare = 0.64;
 
 constexpr size_t kEdgeQueryCount = 96;
 constexpr size_t kInnerQueryCount = 48;
+constexpr size_t kMinInnerRowCount = 32;
+constexpr size_t kMaxInnerRowCount = 128;
 constexpr size_t kMeanCount = 768;
 constexpr std::array<size_t, 8> kAveragedRowCounts = {2,  3,  5,  8,
                                                       16, 32, 64, 128};
@@ -86,6 +88,20 @@ RowBatch CentralRegion::SelectOuterRows(Metric metric,
     }
   }
   return outer_rows;
+}
+
+std::optional<RowBatch> CentralRegion::SelectInnerRows(
+    Metric metric, const RowBatch& rows) const {
+  RowBatch inner_rows{rows.dimension};
+  for (size_t i = 0;
+       i < rows.ids.size() && inner_rows.ids.size() < kMaxInnerRowCount; ++i) {
+    const std::span vector = rows.GetVectors().GetRow(i);
+    if (IsCentral(metric, center, max_distance, vector)) {
+      inner_rows.AppendRow(rows.ids[i], vector);
+    }
+  }
+  if (inner_rows.ids.size() < kMinInnerRowCount) return std::nullopt;
+  return inner_rows;
 }
 
 }  // namespace sivf

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -22,6 +23,12 @@ struct CentralRegion {
 
   // Returns the `rows` that lie outside the region.
   RowBatch SelectOuterRows(Metric metric, const RowBatch& rows) const;
+
+  // Returns a further group of queries: some of the `rows` inside the region.
+  // They can form a dense cluster there, which no mean resembles. Returns no
+  // group if they are too few to show a level.
+  std::optional<RowBatch> SelectInnerRows(Metric metric,
+                                          const RowBatch& rows) const;
 
   std::vector<float> center;  // Empty if the region is.
   double max_distance = 0;    // From `center`, by the metric.

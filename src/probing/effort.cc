@@ -57,10 +57,6 @@ constexpr EffortLevel kMinUnusualLevel = 16;
 constexpr EffortLevel kCentralHeadroom = 12;
 constexpr EffortLevel kMaxCentralHeadroomLevel = 60;
 
-// Until then, this replaces the calibrated level 0, which means that the stored
-// rows show no reliable lower limit.
-constexpr EffortLevel kUnboundedLevel = 12;
-
 // Per halving of the permitted miss since the calibration. The accepted
 // estimate follows the target by itself, unlike a level's least number of
 // lists.
@@ -89,6 +85,20 @@ EffortLevel AddHeadroom(EffortLevel level, QueryType type, bool may_lack_rows) {
           ? std::max(level + kUnusualHeadroom, kMinUnusualLevel)
           : level + (may_lack_rows ? kAbsentRowHeadroom : 0);
   return std::max(level, std::min(raised, kMaxEstimatedLevel));
+}
+
+std::span<const EffortLevel> GetBucketLevels(const EffortLevels& levels,
+                                             QueryType type) {
+  return type == QueryType::kCentral ? levels.central_levels
+                                     : levels.stored_row_levels;
+}
+
+// Returns whether kUnboundedLevel applies while `search_class` is unaudited.
+bool IsUnbounded(const EffortLevels& levels, SearchClass search_class) {
+  const std::span bucket_levels = GetBucketLevels(levels, search_class.type);
+  return !levels.trial_level.has_value() &&
+         search_class.bucket < bucket_levels.size() &&
+         bucket_levels[search_class.bucket] == 0;
 }
 
 // Returns how far `level` lies from `low` to `high`, from 0 to 1.
@@ -164,22 +174,22 @@ size_t FindBucket(double k) {
 }
 
 SearchClass SearchClass::FromIndex(size_t index) {
-  const size_t group = index / kBucketKs.size();
+  const size_t group = index % kCountPerSelection / kBucketKs.size();
   return {.bucket = index % kBucketKs.size(),
           .has_filter = group % 2 == 1,
-          .type = static_cast<QueryType>(group / 2)};
+          .type = static_cast<QueryType>(group / 2),
+          .selection_mask = static_cast<uint32_t>(index / kCountPerSelection)};
 }
 
 size_t SearchClass::GetIndex() const {
   const size_t group = (2 * static_cast<size_t>(type)) + (has_filter ? 1 : 0);
-  return (group * kBucketKs.size()) + bucket;
+  return (selection_mask * kCountPerSelection) + (group * kBucketKs.size()) +
+         bucket;
 }
 
 EffortLevel EffortLevels::GetCalibratedLevel(SearchClass search_class) const {
   if (trial_level.has_value()) return *trial_level;
-  const std::span levels = search_class.type == QueryType::kCentral
-                               ? central_levels
-                               : stored_row_levels;
+  const std::span levels = GetBucketLevels(*this, search_class.type);
   if (search_class.bucket >= levels.size()) return uncalibrated_level;
   return AdaptToTarget(levels[search_class.bucket], search_class.type,
                        target_halving_count);
@@ -188,19 +198,27 @@ EffortLevel EffortLevels::GetCalibratedLevel(SearchClass search_class) const {
 EffortLevel EffortLevels::GetLevel(SearchClass search_class,
                                    size_t spanned_bucket,
                                    bool may_lack_rows) const {
-  EffortLevel level = GetCalibratedLevel(search_class);
-  for (SearchClass wider = search_class; ++wider.bucket <= spanned_bucket;) {
-    level = std::max(level, GetCalibratedLevel(wider));
+  const bool is_class_audited = IsAudited(search_class);
+  const bool spans_lower_buckets =
+      !is_class_audited && (search_class.selection_mask &
+                            (kGroupSelection | kDistanceSelection)) != 0;
+  EffortLevel level = 0;
+  for (SearchClass spanned{
+           .bucket = spans_lower_buckets ? 0 : search_class.bucket,
+           .type = search_class.type};
+       spanned.bucket <= std::max(search_class.bucket, spanned_bucket);
+       ++spanned.bucket) {
+    level = std::max(level, GetCalibratedLevel(spanned));
   }
   // A level that was fitted with its headroom would cancel that.
   const bool is_central_trial =
       trial_level.has_value() && search_class.type == QueryType::kCentral;
-  if (!IsAudited(search_class) && !is_central_trial) {
-    const bool is_unbounded = level == 0 && !trial_level.has_value();
+  if (!is_class_audited && !is_central_trial) {
     level = std::max(AddHeadroom(level, search_class.type,
                                  search_class.has_filter || may_lack_rows),
-                     is_unbounded ? kUnboundedLevel : 0);
+                     IsUnbounded(*this, search_class) ? kUnboundedLevel : 0);
   }
+  level = std::max(level, min_level);
   const size_t index = search_class.GetIndex();
   return index < audited_levels.size() ? std::max(level, audited_levels[index])
                                        : level;
@@ -215,17 +233,20 @@ EffortLevels EffortLevels::OmitAudits() const {
   EffortLevels levels = *this;
   levels.audited_levels = {};
   levels.is_audited = {};
+  levels.min_level = 0;
   return levels;
 }
 
 double EffortLevels::ComputeMissFactor() const {
-  EffortLevels unraised = *this;
-  unraised.audited_levels = {};
+  const EffortLevels unraised = OmitAudits();
   EffortLevel max_increase = 0;
-  for (size_t index = 0; index < SearchClass::kCount; ++index) {
-    const SearchClass search_class = SearchClass::FromIndex(index);
-    max_increase = std::max(
-        max_increase, GetLevel(search_class) - unraised.GetLevel(search_class));
+  for (size_t index = 0;
+       index < std::min(audited_levels.size(), SearchClass::kCount); ++index) {
+    const EffortLevel initial_level =
+        unraised.GetLevel(SearchClass::FromIndex(index));
+    if (audited_levels[index] <= initial_level) continue;
+    max_increase =
+        std::max(max_increase, audited_levels[index] - initial_level);
   }
   return ComputePowerOfTwo(static_cast<float>(max_increase) /
                            kLevelsPerHalving);

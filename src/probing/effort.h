@@ -9,6 +9,7 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <string_view>
 
 #include "codec/scan_margins.h"
 
@@ -25,6 +26,9 @@ inline constexpr EffortLevel kNeutralLevel = 8;
 inline constexpr EffortLevel kMaxEstimatedLevel = 22;
 inline constexpr EffortLevel kAllListsLevel = 64;
 inline constexpr EffortLevel kExactLevel = 65;
+// Until its class is audited, this replaces the calibrated level 0, which means
+// that the stored rows show no reliable lower limit.
+inline constexpr EffortLevel kUnboundedLevel = 12;
 
 // What a level fixes.
 struct Effort {
@@ -76,8 +80,20 @@ ScanMargins GetExplicitMargins(QueryType type, uint64_t row_count, uint32_t k);
 // Returns those of the search of all lists with which the levels are compared.
 ScanMargins GetReferenceMargins(QueryType type, uint64_t row_count);
 
+// The options by which a request selects among the nearest rows, in the order
+// of their bits in SearchClass::selection_mask.
+inline constexpr std::array<std::string_view, 4> kSelectionOptionNames = {
+    "id", "group_by", "search_after", "max_distance"};
+inline constexpr uint32_t kIdSelection = 1 << 0;
+inline constexpr uint32_t kGroupSelection = 1 << 1;
+inline constexpr uint32_t kCursorSelection = 1 << 2;
+inline constexpr uint32_t kDistanceSelection = 1 << 3;
+
+// Describes a request, and applies to all its rounds of searches.
 struct SearchClass {
-  static constexpr size_t kCount = kBucketKs.size() * 2 * 3;
+  static constexpr size_t kCountPerSelection = kBucketKs.size() * 2 * 3;
+  static constexpr size_t kCount = kCountPerSelection
+                                   << kSelectionOptionNames.size();
 
   // Requires `index` < kCount.
   static SearchClass FromIndex(size_t index);
@@ -88,6 +104,7 @@ struct SearchClass {
   size_t bucket = 0;
   bool has_filter = false;
   QueryType type = QueryType::kOrdinary;
+  uint32_t selection_mask = 0;
 };
 
 // The levels of one snapshot. Each span may be empty.
@@ -98,6 +115,8 @@ struct EffortLevels {
   // The hits of a filter lie among more than k rows, up to those of
   // `spanned_bucket`, so the calibrated levels of those buckets apply too. A
   // search that `may_lack_rows` has a filter's headroom until it is audited.
+  // Until then, a selection that may return only the first ranks also has the
+  // levels of the lower buckets.
   EffortLevel GetLevel(SearchClass search_class, size_t spanned_bucket = 0,
                        bool may_lack_rows = false) const;
 
@@ -123,6 +142,9 @@ struct EffortLevels {
   // Replaces every calibrated level.
   std::optional<EffortLevel> trial_level;
   bool assumes_audits = false;  // Whether every class counts as audited.
+  // The level of a request's class, which applies to each of its rounds even if
+  // that finds another query type.
+  EffortLevel min_level = 0;
 };
 
 }  // namespace sivf

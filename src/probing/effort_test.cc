@@ -63,5 +63,36 @@ TEST(EffortLevelsTest, AuditsRemoveTheHeadroomButKeepTheCalibratedLevel) {
   EXPECT_EQ(levels.ComputeMissFactor(), 4);
 }
 
+TEST(EffortLevelsTest, SelectionOfFirstRanksHasTheLevelsOfLowerBuckets) {
+  std::vector<EffortLevel> calibrated(kBucketKs.size(), 7);
+  calibrated[0] = 40;
+  std::array<bool, SearchClass::kCount> is_audited{};
+  const EffortLevels levels{calibrated, calibrated, {}, is_audited};
+  EXPECT_EQ(levels.GetLevel({.bucket = 5}), 7);
+  for (const uint32_t mask : {kGroupSelection, kDistanceSelection}) {
+    const SearchClass selection{.bucket = 5, .selection_mask = mask};
+    EXPECT_EQ(levels.GetLevel(selection), 40);
+    is_audited[selection.GetIndex()] = true;
+    EXPECT_EQ(levels.GetLevel(selection), 7);
+  }
+}
+
+TEST(EffortLevelsTest, NoIncreaseOfTheLevelZeroLowersTheEffort) {
+  std::vector<EffortLevel> calibrated(kBucketKs.size(), 5);
+  calibrated[0] = 0;
+  EffortLevels levels{.stored_row_levels = calibrated};
+  EXPECT_EQ(levels.GetLevel({}, /*spanned_bucket=*/1), kUnboundedLevel);
+  levels.target_halving_count = 1;
+  EXPECT_EQ(levels.GetLevel({}), kUnboundedLevel);
+}
+
+TEST(EffortLevelsTest, ConfirmedHeadroomIsNoMissFactor) {
+  const std::vector<EffortLevel> calibrated(kBucketKs.size(), 0);
+  const std::array audited = {kUnboundedLevel};
+  const std::array is_audited = {true};
+  const EffortLevels levels{calibrated, calibrated, audited, is_audited};
+  EXPECT_EQ(levels.ComputeMissFactor(), 1);
+}
+
 }  // namespace
 }  // namespace sivf

@@ -220,7 +220,8 @@ class ProbeRule {
   EffortLevel GetLevel(const EffortLevels& levels, QueryType type) const {
     return levels.GetLevel(
         goal_.GetClass(type), FindBucket(CountSpannedRows()),
-        goal_.may_lack_rows && row_count_ < kMaxHeadroomRowCount);
+        goal_.has_filter ||
+            (goal_.may_lack_rows && row_count_ < kMaxHeadroomRowCount));
   }
 
   // Returns the scanned lists at which the estimate counts as satisfied. A
@@ -572,8 +573,7 @@ bool ProbeGoal::AllowsNarrowMargins(QueryType type) const {
 }
 
 ScanMargins ProbeGoal::GetMargins(QueryType type) const {
-  const ScanMargins margins =
-      GetEffort(levels.GetLevel(GetClass(type))).margins;
+  const ScanMargins margins = GetEffort(GetLevel(type)).margins;
   return AllowsNarrowMargins(type)
              ? margins
              : SelectWiderMargins(margins,
@@ -597,7 +597,7 @@ double ProbeGoal::ComputeCutoff(QueryType type,
   constexpr float kMaxLoss = 0.04F;
   constexpr double kNoCutoff = ScanMargins{}.cutoff;
 
-  const EffortLevel level = levels.GetLevel(GetClass(type));
+  const EffortLevel level = GetLevel(type);
   if (type != QueryType::kOrdinary || level > kMaxEstimatedLevel ||
       !AllowsNarrowMargins(type)) {
     return kNoCutoff;

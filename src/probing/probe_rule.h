@@ -29,7 +29,15 @@ inline constexpr size_t kMinRankingDepth = 32;
 
 struct ProbeGoal {
   SearchClass GetClass(QueryType type) const {
-    return {FindBucket(k), has_filter, type};
+    SearchClass search_class =
+        request_class.value_or(SearchClass{FindBucket(k), has_filter});
+    search_class.type = type;
+    return search_class;
+  }
+
+  // Returns the level of `type` before any scan.
+  EffortLevel GetLevel(QueryType type) const {
+    return levels.GetLevel(GetClass(type), FindBucket(k), has_filter);
   }
 
   // Returns the margins of the level of `type`. They are narrower than their
@@ -53,6 +61,9 @@ struct ProbeGoal {
   double permitted_miss = 0;          // 1 - target recall.
   EffortLevels levels;
   size_t typical_probe_count = 0;  // 0 if it is unknown.
+  // Present if the search is a round of a selection, whose `k` and filter may
+  // differ from those of the request.
+  std::optional<SearchClass> request_class;
 };
 
 // Returns how many of the lowest candidates the rule reads. With fewer, the

@@ -85,6 +85,13 @@ struct SearchOptions {
   size_t filter_clause_count = 0;  // Of `compiled_filter`.
   // TailSnapshot::EstimateRowsPerMatch of `compiled_filter`, or 0 if unknown.
   size_t tail_rows_per_match = 0;
+  // The other fields are for the rounds of a HitSelection.
+  // The SearchClass::GetIndex of its request.
+  std::optional<uint32_t> request_class_index;
+  // With `allow_partial`: they are not asked, and count as missing. Ascending.
+  std::vector<SegmentId> excluded_segment_ids;
+  // Limits the records of `includes_attributes` to this scalar attribute.
+  std::optional<std::string> only_attribute_name;
 };
 
 struct Hit {
@@ -106,6 +113,8 @@ struct HitOptions {
   std::optional<double> max_distance;
   // Limits the attributes of a search with `includes_attributes`.
   std::optional<std::vector<std::string>> attribute_names;
+  // The key of the group of `row_id`, if any. The service sets it.
+  std::optional<std::string> excluded_group_key;
 };
 
 struct SearchRequest {
@@ -139,6 +148,9 @@ struct SearchResult {
   std::vector<std::string> attribute_records;  // Per hit, if requested.
   // SearchClass::GetIndex, for a search of segments without a probe count.
   std::optional<uint32_t> class_index;
+  // The missing segments, and those that were requested together with them but
+  // hold none of this query's lists. In any order, and may repeat.
+  std::vector<SegmentId> unanswered_segment_ids;
 };
 
 // Returns the segments named by the status of a refused read, if any.

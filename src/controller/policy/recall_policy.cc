@@ -13,8 +13,10 @@ namespace {
 
 // journal/effort-levels.md has the measurements behind these constants.
 
-// A level stays while this bound of its miss is permitted.
-constexpr double kKeptErrorCount = 2;
+// For this many audits after a violation, the raised level stays only while
+// this bound of its miss is permitted.
+constexpr size_t kConfirmingAuditCount = 2 * ClassAudits::kMinAuditCount;
+constexpr double kConfirmedErrorCount = 2;
 // A new level has a stricter bound, so that it lasts.
 constexpr double kNewErrorCount = 3;
 constexpr double kNewMissShare = 0.9;
@@ -23,6 +25,9 @@ constexpr double kNewMissShare = 0.9;
 constexpr size_t kMinViolationCount = 8;
 constexpr double kProofErrorCount = 3;
 constexpr double kSuspicionErrorCount = 1;
+// From kMinAuditCount audits on, a weaker bound shows a violation. From
+// kMaxAuditCount on, the mean itself does, so that no deficit lasts.
+constexpr double kViolationErrorCount = 1;
 
 // High recall is only a cost, so a decrease waits for more audits.
 constexpr size_t kMinDecreaseCount = 2 * ClassAudits::kMinAuditCount;
@@ -62,55 +67,76 @@ std::vector<LevelTrial> LimitWeights(std::span<const LevelTrial> trials,
 void ClassAudits::RecordTrial(const LevelTrial& trial) {
   if (trials_.size() == kMaxAuditCount) trials_.erase(trials_.begin());
   trials_.push_back(trial);
+  if (confirming_audit_count_ > 0) --confirming_audit_count_;
 }
 
-std::optional<size_t> ClassAudits::FindViolation(EffortLevel level,
-                                                 double error_count,
-                                                 size_t certain_count) const {
+std::optional<std::vector<LevelTrial>> ClassAudits::FindViolation(
+    EffortLevel level) const {
   for (size_t count = kMinViolationCount; count <= trials_.size(); count *= 2) {
     const std::span latest = std::span(trials_).last(count);
-    if (MissBound(latest, -error_count).GetMiss(level) > permitted_miss_ ||
-        (count >= certain_count &&
-         MissBound(LimitWeights(latest, certain_count), 0).GetMiss(level) >
-             permitted_miss_)) {
-      return count;
+    if (ExceedsPermittedMiss(latest, level, -kProofErrorCount)) {
+      return std::vector(latest.begin(), latest.end());
+    }
+    if (count < kMinAuditCount) continue;
+    std::vector<LevelTrial> limited = LimitWeights(latest, kMinAuditCount);
+    if (ExceedsPermittedMiss(
+            limited, level,
+            count == kMaxAuditCount ? 0 : -kViolationErrorCount)) {
+      return limited;
     }
   }
   return std::nullopt;
 }
 
+bool ClassAudits::ExceedsPermittedMiss(std::span<const LevelTrial> trials,
+                                       EffortLevel level,
+                                       double error_count) const {
+  return MissBound(trials, error_count).GetMiss(level) > permitted_miss_;
+}
+
 std::optional<ClassAudits::Verdict> ClassAudits::JudgeLevel(EffortLevel level) {
-  const std::optional<size_t> violation_count =
-      FindViolation(level, kProofErrorCount, kMinAuditCount);
-  if (violation_count.has_value()) {
-    trials_.erase(trials_.begin(), trials_.end() - *violation_count);
-    has_proven_violation_ = true;
-  }
-  const bool is_audited = trials_.size() >= kMinAuditCount;
   const auto fit_level = [&](std::span<const LevelTrial> trials) {
     return FitLevel(trials, kNewErrorCount, kNewMissShare * permitted_miss_,
                     permitted_miss_);
   };
-  // The few audits of a proof often understate the needed level, and a second
-  // proof of the smaller deficit would take far more of them.
-  if (violation_count.has_value() ||
-      (has_proven_violation_ && !is_audited &&
-       MissBound(trials_, 0).GetMiss(level) > permitted_miss_)) {
-    return Verdict{std::max(level, fit_level(trials_)), is_audited};
+  if (const auto violation = FindViolation(level)) {
+    trials_.erase(trials_.begin(), trials_.end() - std::ssize(*violation));
+    confirming_audit_count_ = kConfirmingAuditCount;
+    return Verdict{std::max(level, fit_level(*violation)),
+                   trials_.size() >= kMinAuditCount};
   }
-  if (!is_audited) return std::nullopt;
-  const std::vector<LevelTrial> limited = LimitWeights(trials_, kMinAuditCount);
-  if (MissBound(limited, kKeptErrorCount).GetMiss(level) > permitted_miss_) {
-    return Verdict{std::max(level, fit_level(limited)), true};
+  // The few audits of a violation often understate the needed level, and a
+  // second proof of the smaller deficit would take far more of them.
+  if (trials_.size() < kMinAuditCount) {
+    if (confirming_audit_count_ == 0 ||
+        !ExceedsPermittedMiss(trials_, level, 0)) {
+      return std::nullopt;
+    }
+    return Verdict{std::max(level, fit_level(trials_)), false};
+  }
+  if (confirming_audit_count_ > 0) {
+    const std::vector<LevelTrial> limited =
+        LimitWeights(trials_, kMinAuditCount);
+    if (ExceedsPermittedMiss(limited, level, kConfirmedErrorCount)) {
+      return Verdict{std::max(level, fit_level(limited)), true};
+    }
   }
   const EffortLevel fitted = fit_level(trials_);
   return Verdict{fitted < level && IsStable(fitted) ? fitted : level, true};
 }
 
 bool ClassAudits::IsStable(EffortLevel level) const {
-  return trials_.size() >= kMinDecreaseCount &&
-         !FindViolation(level, kSuspicionErrorCount, kMinAuditCount / 2)
-              .has_value();
+  if (trials_.size() < kMinDecreaseCount) return false;
+  constexpr size_t kMinMeanCount = kMinAuditCount / 2;
+  for (size_t count = kMinViolationCount; count <= trials_.size(); count *= 2) {
+    const std::span latest = std::span(trials_).last(count);
+    if (ExceedsPermittedMiss(latest, level, -kSuspicionErrorCount) ||
+        (count >= kMinMeanCount &&
+         ExceedsPermittedMiss(LimitWeights(latest, kMinMeanCount), level, 0))) {
+      return false;
+    }
+  }
+  return true;
 }
 
 void RecallPolicy::ObserveManifest(const proto::Manifest& manifest) {
@@ -148,8 +174,16 @@ void RecallPolicy::RecordSample(const proto::RecallSample& sample) {
 void RecallPolicy::EvaluateSamples(const proto::Manifest& manifest) {
   const EffortLevels levels = GetEffortLevels(manifest);
   for (auto& [index, state] : classes_) {
-    if (!std::exchange(state.has_new_samples, false)) continue;
-    const EffortLevel level = levels.GetLevel(SearchClass::FromIndex(index));
+    const SearchClass search_class = SearchClass::FromIndex(index);
+    const EffortLevel initial_level =
+        levels.OmitAudits().GetLevel(search_class);
+    if (std::exchange(state.initial_level, initial_level) != initial_level) {
+      state.verdict.reset();
+    } else if (!state.has_new_samples) {
+      continue;
+    }
+    state.has_new_samples = false;
+    const EffortLevel level = levels.GetLevel(search_class);
     if (const auto verdict = state.audits.JudgeLevel(level)) {
       state.verdict = verdict;
     }
@@ -192,17 +226,23 @@ std::optional<proto::AuditedLevels> RecallPolicy::ChooseLevels(
                                           ? current.audited_levels[index]
                                           : 0,
                                       current.IsAudited(search_class)};
+    ClassAudits::Verdict verdict = stored;
     const auto found = classes_.find(index);
-    ClassAudits::Verdict verdict = found == classes_.end()
-                                       ? stored
-                                       : found->second.verdict.value_or(stored);
-    // Only a level above the calibrated one has an effect, and a later
-    // calibration may be lower.
     if (found != classes_.end() && found->second.verdict.has_value() &&
-        verdict.level <= current.GetCalibratedLevel(search_class)) {
-      verdict.level = 0;
+        found->second.initial_level ==
+            current.OmitAudits().GetLevel(search_class)) {
+      verdict = *found->second.verdict;
+      // Only a level above the calibrated one has an effect, and a later
+      // calibration may be lower.
+      if (verdict.level <= current.GetCalibratedLevel(search_class)) {
+        verdict.level = 0;
+      }
     }
     has_changed |= verdict != stored;
+    if (verdict == ClassAudits::Verdict()) continue;
+    const auto size = static_cast<int>(index);
+    chosen.mutable_levels()->Resize(size, 0);
+    chosen.mutable_is_audited()->Resize(size, false);
     chosen.add_levels(verdict.level);
     chosen.add_is_audited(verdict.is_audited);
   }

@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "probing/level_trials.h"
@@ -45,15 +46,18 @@ class ClassAudits {
   bool IsStable(EffortLevel level) const;
 
  private:
-  // Returns the fewest latest audits whose miss at `level` exceeds the
-  // permitted one by `error_count` standard errors or, from `certain_count`
-  // audits on, at all.
-  std::optional<size_t> FindViolation(EffortLevel level, double error_count,
-                                      size_t certain_count) const;
+  // Returns the fewest latest audits that show a low recall at `level`, with
+  // the weights by which they show it. Uncertainty alone shows none.
+  std::optional<std::vector<LevelTrial>> FindViolation(EffortLevel level) const;
+
+  // Compares the MissBound of `trials` at `error_count` standard errors.
+  bool ExceedsPermittedMiss(std::span<const LevelTrial> trials,
+                            EffortLevel level, double error_count) const;
 
   double permitted_miss_;
   std::vector<LevelTrial> trials_;  // Oldest first.
-  bool has_proven_violation_ = false;
+  // The audits that must still confirm the increase after a violation.
+  size_t confirming_audit_count_ = 0;
 };
 
 // The audits of one collection. Not thread-safe.
@@ -68,8 +72,8 @@ class RecallPolicy {
   // Ignores a sample that has other conditions, or invalid values.
   void RecordSample(const proto::RecallSample& sample);
 
-  // Evaluates the classes that have new samples. `manifest` is the observed
-  // one.
+  // Evaluates the classes that have new samples or a new calibrated level.
+  // `manifest` is the observed one.
   void EvaluateSamples(const proto::Manifest& manifest);
 
   // Returns the estimate without `collection_id`, or nullopt if it is empty.
@@ -85,6 +89,9 @@ class RecallPolicy {
     bool has_new_samples = false;
     bool is_stable = false;
     std::optional<ClassAudits::Verdict> verdict;
+    // The class's level without audits at the last evaluation. A verdict may
+    // only repeat it, so it is void once a calibration has changed that level.
+    EffortLevel initial_level = 0;
   };
 
   struct ServedRecall {

@@ -173,6 +173,45 @@ TEST(RecallPolicyTest, FewAuditsOfAnOverloadedNodeDoNotRaiseASufficientLevel) {
   }
 }
 
+TEST(RecallPolicyTest, UncertaintyDoesNotRaiseALevelJustAboveTheTarget) {
+  constexpr Traffic kTraffic{0.042};
+  constexpr uint64_t kSeedCount = 20;
+  size_t raised_count = 0;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    WeightedAudits audits(seed);
+    for (int burst = 0; burst < 5; ++burst) {
+      audits.RunAudits(400, 8, kTraffic);
+      audits.RunAudits(16, seed % 2 == 0 ? 8 : 3000, kTraffic);
+    }
+    raised_count += audits.max_level > kCalibratedLevel ? 1 : 0;
+  }
+  EXPECT_LE(raised_count, kSeedCount / 10);
+}
+
+TEST(RecallPolicyTest, CorrectsARecallJustBelowTheTarget) {
+  constexpr Traffic kTraffic{0.054};
+  for (uint64_t seed = 0; seed < 5; ++seed) {
+    WeightedAudits audits(seed);
+    audits.RunAudits(ClassAudits::kMaxAuditCount, 8, kTraffic);
+    EXPECT_LE(kTraffic.GetMiss(audits.level), kPermittedMiss)
+        << "seed=" << seed;
+  }
+}
+
+TEST(RecallPolicyTest, AuditsBeforeACalibrationDoNotUndoIt) {
+  AuditedCollection collection;
+  const proto::Calibration calibration = collection.manifest.calibration();
+  collection.manifest.clear_calibration();
+  collection.RunAudits(300, {0.01});
+  ASSERT_TRUE(collection.IsAudited());
+  ASSERT_EQ(collection.GetLevel(), kAllListsLevel);
+
+  *collection.manifest.mutable_calibration() = calibration;
+  EXPECT_FALSE(collection.policy.ChooseLevels(collection.manifest).has_value());
+  collection.RunAudits(20, {0.01});
+  EXPECT_EQ(collection.GetLevel(), kCalibratedLevel);
+}
+
 TEST(RecallPolicyTest, AuditsOfAnOverloadedNodeRestoreALowRecall) {
   for (const double list_miss : {0.08, 0.15, 0.4}) {
     for (uint64_t seed = 0; seed < 20; ++seed) {

@@ -50,6 +50,11 @@ CalibrationResult SummarizeRows(const Scope& scope,
   co_await RunOn(scope.term.GetLoop(), scope.term.GetContext().executor, [&] {
     region = CentralRegion::Measure(metric, rows.GetVectors());
     means = region.GenerateQueries(metric, rows.GetVectors());
+    // Without means, central queries scan all lists anyway.
+    if (auto inner_rows = region.SelectInnerRows(metric, rows);
+        inner_rows.has_value() && !means.empty()) {
+      means.insert(means.begin(), *std::move(inner_rows));
+    }
     rows = region.SelectOuterRows(metric, rows);
   });
   const proto::ModelInfo& model = GetLargestModel(manifest);
@@ -72,15 +77,16 @@ CalibrationResult SummarizeRows(const Scope& scope,
   co_return calibration;
 }
 
-// `means` are groups of queries in the central region.
+// `means` are groups of queries in the central region. One may be stored rows.
 CalibrationResult MeasureLevels(const Scope& scope,
                                 const proto::Manifest& manifest,
                                 const RowBatch& rows,
                                 std::span<const RowBatch> means) {
   const uint64_t row_count = CountUnmarkedRows(manifest);
   const double target_recall = GetTargetRecall(manifest.settings());
-  SIVF_CO_ASSIGN_OR_RETURN(CalibrationTrials trials,
-                           co_await RunTrials(scope, rows));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      CalibrationTrials trials,
+      co_await RunTrials(scope, rows, QueryType::kOrdinary));
   const std::vector<LevelTrial>& typical_trials = trials.GetTypicalTrials();
   if (typical_trials.size() < kMinCalibrationTrialCount) trials = {};
   FittedLevels fitted{
@@ -99,8 +105,9 @@ CalibrationResult MeasureLevels(const Scope& scope,
   // The innermost group needs the most lists, and may spare the others.
   for (size_t index = means.size(); index-- > 0;) {
     if (std::ranges::min(fitted.central_levels) >= kAllListsLevel) break;
-    SIVF_CO_ASSIGN_OR_RETURN(const CalibrationTrials central_trials,
-                             co_await RunTrials(scope, means[index]));
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const CalibrationTrials central_trials,
+        co_await RunTrials(scope, means[index], QueryType::kCentral));
     std::ranges::transform(FitBucketLevels(central_trials, target_recall,
                                            row_count, QueryType::kCentral),
                            fitted.central_levels, fitted.central_levels.begin(),

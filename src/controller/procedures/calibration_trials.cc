@@ -76,12 +76,8 @@ uint32_t ChooseMaxK(const proto::Manifest& manifest, size_t batch_index) {
         return batch_index % candidate.period == 0 &&
                batch_index / candidate.period < candidate.max_count;
       });
-  // In few dimensions, the distance to a centroid predicts that to its rows, so
-  // the estimate does not fail at a greater k.
-  const uint64_t dimension = manifest.settings().dimension();
-  const uint64_t max_useful_k = std::min(
-      dimension * dimension, CountUnmarkedRows(manifest) / kMinRowsPerHit);
-  return std::clamp<uint64_t>(max_useful_k, kTypicalK, depth.max_k);
+  return std::clamp<uint64_t>(CountUnmarkedRows(manifest) / kMinRowsPerHit,
+                              kTypicalK, depth.max_k);
 }
 
 struct SegmentSample {
@@ -160,15 +156,16 @@ Task<absl::StatusOr<RowBatch>> SampleSegmentRows(const Scope& scope,
 }
 
 CalibrationBatch MakeBatch(const proto::Manifest& manifest,
-                           const RowBatch& queries, size_t batch_index,
-                           uint32_t typical_probe_count) {
+                           const RowBatch& queries, QueryType type,
+                           size_t batch_index, uint32_t typical_probe_count) {
   const MatrixView vectors = queries.GetVectors();
   const size_t begin = batch_index * kQueryBatchSize;
   const size_t count = std::min(kQueryBatchSize, vectors.GetRowCount() - begin);
   const std::span values = vectors.GetRows(begin, count).values;
   CalibrationBatch batch{
       {queries.dimension, {}, {values.begin(), values.end()}},
-      queries.ids.empty() ? kMaxCentralK : ChooseMaxK(manifest, batch_index),
+      type == QueryType::kCentral ? kMaxCentralK
+                                  : ChooseMaxK(manifest, batch_index),
       typical_probe_count};
   if (!queries.ids.empty()) {
     const std::span ids = std::span(queries.ids).subspan(begin, count);
@@ -180,8 +177,8 @@ CalibrationBatch MakeBatch(const proto::Manifest& manifest,
 // Runs `batch_count` batches from `first_index` at once, while no other
 // calibration of this controller runs any.
 Task<absl::StatusOr<std::vector<CalibrationTrials>>> RunTurn(
-    const Scope& scope, const RowBatch& queries, size_t first_index,
-    size_t batch_count, uint32_t typical_probe_count) {
+    const Scope& scope, const RowBatch& queries, QueryType type,
+    size_t first_index, size_t batch_count, uint32_t typical_probe_count) {
   Term& term = scope.term;
   EventLoop& loop = term.GetLoop();
   const Semaphore::Permit turn =
@@ -195,7 +192,7 @@ Task<absl::StatusOr<std::vector<CalibrationTrials>>> RunTurn(
   for (size_t i = first_index; i < first_index + batch_count; ++i) {
     tasks.push_back(term.GetContext().run_trials(
         term.GetCollection(),
-        MakeBatch(*term.GetManifest(), queries, i, typical_probe_count)));
+        MakeBatch(*term.GetManifest(), queries, type, i, typical_probe_count)));
   }
   const MonotonicTime start_time = loop.GetTime();
   auto results = co_await CollectResults(loop, std::move(tasks));
@@ -216,7 +213,8 @@ Task<absl::StatusOr<RowBatch>> SampleStoredRows(const Scope& scope,
 }
 
 Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
-                                                  const RowBatch& queries) {
+                                                  const RowBatch& queries,
+                                                  QueryType type) {
   const size_t batch_count =
       (queries.GetVectors().GetRowCount() + kQueryBatchSize - 1) /
       kQueryBatchSize;
@@ -232,17 +230,17 @@ Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
     SIVF_CO_ASSIGN_OR_RETURN(const std::vector<CalibrationTrials> batches,
                              co_await RetryStep(scope, [&] {
                                return RunTurn(
-                                   scope, queries, first,
+                                   scope, queries, type, first,
                                    std::min(concurrency, batch_count - first),
                                    typical_probe_count);
                              }));
     for (const CalibrationTrials& batch : batches) trials.Append(batch);
-    if (queries.ids.empty() && !HasFewRows(scope.term) &&
+    if (type == QueryType::kCentral && !HasFewRows(scope.term) &&
         NeedsMostLists(trials, target_recall)) {
       co_return CalibrationTrials{};
     }
     const std::vector<LevelTrial>& typical = trials.GetTypicalTrials();
-    if (!queries.ids.empty() && !typical.empty()) {
+    if (type != QueryType::kCentral && !typical.empty()) {
       typical_probe_count = InterpolateProbeCount(
           typical,
           MissBound(typical, 0).FindLevel(kTypicalMissShare * permitted_miss));

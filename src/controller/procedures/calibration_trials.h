@@ -15,6 +15,7 @@ Task<absl::StatusOr<RowBatch>> SampleStoredRows(const Scope& scope,
 // Stops at the least number of trials if IsNearlyExhaustive. Yields no trial if
 // central queries on many rows NeedsMostLists.
 Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
-                                                  const RowBatch& queries);
+                                                  const RowBatch& queries,
+                                                  QueryType type);
 
 }  // namespace sivf

@@ -195,6 +195,10 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
         co_return outcome.last_error;
       }
     }
+    if (stragglers.is_outcome_sufficient) {
+      UpdateOutcome(fanout, outcome);
+      if (stragglers.is_outcome_sufficient(outcome)) break;
+    }
   }
 
   UpdateOutcome(fanout, outcome);

@@ -75,6 +75,8 @@ class FanoutDriver {
     // Optional. Called when half of the time until the deadline has passed, and
     // likewise after each later response, however many workers lag behind.
     std::function<void(const SegmentReadOutcome&)> handle_overdue_outcome;
+    // Optional. Called after any responses. If it returns true, the read ends.
+    std::function<bool(const SegmentReadOutcome&)> is_outcome_sufficient;
   };
 
   FanoutDriver(const NodeContext& context, CoordinatorMetrics& metrics)

@@ -378,6 +378,7 @@ void RoundQueries::RecordMissingSegments(const ReadTargets& targets,
                                          const QueryPlan& plan,
                                          SegmentMatches& matches) const {
   for (const proto::SegmentInfo* segment : GetSegments(targets)) {
+    matches.unanswered_segment_ids.push_back(segment->segment_id());
     if (ReadsSegment(round_, plan, *segment)) {
       matches.missing_segment_ids.push_back(segment->segment_id());
       matches.last_error.Update(error);

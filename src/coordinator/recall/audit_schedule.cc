@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <chrono>
 
+#include "coordinator/recall/reference_search.h"
+
 namespace sivf {
 namespace {
 
@@ -23,6 +25,8 @@ constexpr double kMaxSuspectShare = 0.8;
 // An exact search costs more than the rest of an audit.
 constexpr size_t kAuditsPerVerification = 16;
 constexpr size_t kVerifiedAuditCountAfterLoss = 64;
+constexpr double kLatestReferenceWeight = 1.0 / 32;
+constexpr double kLossyMissShare = 0.1;
 
 // A few searches must still pay for enough audits to reveal a change of their
 // queries within a minute.
@@ -63,13 +67,23 @@ bool AuditSchedule::NeedsVerification(uint32_t class_index) const {
          references.audit_count % kAuditsPerVerification == 0;
 }
 
-void AuditSchedule::RecordReference(uint32_t class_index, bool has_found_loss) {
+void AuditSchedule::RecordReference(uint32_t class_index,
+                                    double reference_miss) {
   References& references = references_[class_index];
+  if (NeedsVerification(class_index)) {
+    references.mean_miss +=
+        kLatestReferenceWeight * (reference_miss - references.mean_miss);
+  }
   ++references.audit_count;
-  if (has_found_loss) {
+  if (reference_miss > kMaxReferenceMiss) {
     references.verified_audit_end =
         references.audit_count + kVerifiedAuditCountAfterLoss;
   }
+}
+
+bool AuditSchedule::AreCodesLossy(uint32_t class_index,
+                                  double permitted_miss) const {
+  return references_[class_index].mean_miss > kLossyMissShare * permitted_miss;
 }
 
 void AuditSchedule::RecordSearchWork(Duration work) {

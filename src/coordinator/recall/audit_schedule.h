@@ -33,7 +33,12 @@ class AuditSchedule {
   // Returns whether an exact search must verify the reference of the class's
   // next audit. That holds for a sample, and for many audits after a loss.
   bool NeedsVerification(uint32_t class_index) const;
-  void RecordReference(uint32_t class_index, bool has_found_loss);
+  // `reference_miss` is what the verification has found, or else 0.
+  void RecordReference(uint32_t class_index, double reference_miss);
+
+  // Returns whether the latest verifications have found a loss that is a
+  // substantial part of `permitted_miss`.
+  bool AreCodesLossy(uint32_t class_index, double permitted_miss) const;
 
   // An audit has repeated a user's search, at a CPU time of `work`.
   void RecordSearchWork(Duration work);
@@ -48,6 +53,7 @@ class AuditSchedule {
   struct References {
     size_t audit_count = 0;
     size_t verified_audit_end = 0;  // All audits below it are verified.
+    double mean_miss = 0;           // Of the latest verified ones.
   };
 
   double mean_search_seconds_ = 0;

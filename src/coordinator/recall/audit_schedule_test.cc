@@ -15,14 +15,26 @@ TEST(AuditScheduleTest, VerifiesASampleOfReferencesOrAllAfterALoss) {
     int count = 0;
     for (int i = 0; i < audit_count; ++i) {
       count += schedule.NeedsVerification(0) ? 1 : 0;
-      schedule.RecordReference(0, /*has_found_loss=*/false);
+      schedule.RecordReference(0, /*reference_miss=*/0);
     }
     return count;
   };
   EXPECT_EQ(count_verifications(64), 4);
-  schedule.RecordReference(0, /*has_found_loss=*/true);
+  schedule.RecordReference(0, /*reference_miss=*/0.02);
   EXPECT_EQ(count_verifications(64), 64);
   EXPECT_EQ(count_verifications(64), 4);
+}
+
+TEST(AuditScheduleTest, CodesAreLossyWhileVerificationsFindSubstantialLosses) {
+  constexpr double kPermittedMiss = 0.05;
+  AuditSchedule schedule;
+  schedule.RecordReference(0, 0.02);
+  EXPECT_FALSE(schedule.AreCodesLossy(0, kPermittedMiss));
+  for (int i = 0; i < 16; ++i) schedule.RecordReference(0, 0.02);
+  EXPECT_TRUE(schedule.AreCodesLossy(0, kPermittedMiss));
+  EXPECT_FALSE(schedule.AreCodesLossy(1, kPermittedMiss));
+  for (int i = 0; i < 64; ++i) schedule.RecordReference(0, 0);
+  EXPECT_FALSE(schedule.AreCodesLossy(0, kPermittedMiss));
 }
 
 TEST(AuditScheduleTest, BudgetFollowsTheCpuTimeOfTheSearches) {

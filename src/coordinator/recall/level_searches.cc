@@ -16,9 +16,6 @@ namespace {
 // Of the permitted miss.
 constexpr double kNegligibleMissShare = 0.25;
 
-// A greater miss of the wide reference would distort the levels.
-constexpr double kMaxReferenceMiss = 0.002;
-
 // One in this many queries of a calibration is verified by an exact search.
 constexpr size_t kQueriesPerVerification = 8;
 
@@ -61,8 +58,8 @@ class BatchMeasurement {
              .verified_query_count =
                  1 + ((inputs_.size() - 1) / kQueriesPerVerification)}));
     for (size_t i = 0; i < ids.size(); ++i) {
-      HoldOutDuplicates(GetMetric(manifest.settings()), ids[i], neighbors_[i],
-                        inputs_[i]);
+      HoldOutDuplicates(GetMetric(manifest.settings()), ids[i],
+                        neighbors_[i].hits, inputs_[i]);
     }
     co_return absl::OkStatus();
   }
@@ -73,7 +70,7 @@ class BatchMeasurement {
     std::vector<size_t> indexes;
     std::vector<QueryInput> inputs;
     for (size_t i = 0; i < inputs_.size(); ++i) {
-      if (SelectNeighbors(neighbors_[i], inputs_[i], 1).empty()) continue;
+      if (SelectNeighbors(neighbors_[i].hits, inputs_[i], 1).empty()) continue;
       indexes.push_back(i);
       inputs.push_back(inputs_[i]);
     }
@@ -118,7 +115,7 @@ class BatchMeasurement {
     neighbors.reserve(indexes.size());
     for (size_t i = 0; i < indexes.size(); ++i) {
       neighbors.push_back(
-          SelectNeighbors(neighbors_[indexes[i]], inputs[i], k));
+          SelectNeighbors(neighbors_[indexes[i]].hits, inputs[i], k));
     }
     return searcher_.TryLevels(inputs, std::move(neighbors), MakeOptions(k),
                                counts_probes);
@@ -128,7 +125,7 @@ class BatchMeasurement {
   const CalibrationBatch& batch_;
   TrialSearcher searcher_;
   std::vector<QueryInput> inputs_;
-  std::vector<std::vector<Hit>> neighbors_;  // With the held-out rows.
+  std::vector<SearchResult> neighbors_;  // With the held-out rows.
 };
 
 }  // namespace
@@ -158,27 +155,23 @@ TrialSearcher::Results<SearchResult> TrialSearcher::SearchInputs(
   co_return results;
 }
 
-TrialSearcher::Results<std::vector<Hit>> TrialSearcher::FindNeighbors(
+TrialSearcher::Results<SearchResult> TrialSearcher::FindNeighbors(
     std::vector<QueryInput> inputs, SearchOptions options,
     ReferenceEffort effort) {
   const SegmentLayout& layout = *scope_.layout;
   const uint32_t dimension = scope_.snapshot.manifest->settings().dimension();
-  const SearchOptions exact = MakeExactReference(options, layout, dimension);
+  const SearchOptions exact =
+      MakeExactReference(options, layout, dimension, effort.are_codes_lossy);
   const bool is_exact = AllowsExactReference(layout, dimension);
   const SearchOptions reference =
       is_exact ? exact : MakeWideReference(options, effort.probe_count, layout);
-  SIVF_CO_ASSIGN_OR_RETURN(std::vector<SearchResult> results,
+  SIVF_CO_ASSIGN_OR_RETURN(std::vector<SearchResult> neighbors,
                            co_await Search(inputs, reference));
-  std::vector<std::vector<Hit>> neighbors;
-  neighbors.reserve(results.size());
-  for (SearchResult& result : results) {
-    neighbors.push_back(std::move(result.hits));
-  }
   if (is_exact) co_return neighbors;
   const size_t count = std::min(effort.verified_query_count, inputs.size());
   SIVF_CO_RETURN_IF_ERROR(co_await VerifyNeighbors(
       std::span(inputs).first(count), exact, neighbors));
-  if (has_found_reference_loss_) {
+  if (reference_miss_ > kMaxReferenceMiss) {
     SIVF_CO_RETURN_IF_ERROR(
         co_await VerifyNeighbors(std::span(inputs).subspan(count), exact,
                                  std::span(neighbors).subspan(count)));
@@ -188,49 +181,70 @@ TrialSearcher::Results<std::vector<Hit>> TrialSearcher::FindNeighbors(
 
 Task<absl::Status> TrialSearcher::VerifyNeighbors(
     std::span<const QueryInput> inputs, SearchOptions exact,
-    std::span<std::vector<Hit>> neighbors) {
+    std::span<SearchResult> neighbors) {
   if (inputs.empty()) co_return absl::OkStatus();
   std::vector<QueryInput> copies(inputs.begin(), inputs.end());
-  SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> results,
+  SIVF_CO_ASSIGN_OR_RETURN(std::vector<SearchResult> results,
                            co_await Search(std::move(copies), exact));
   double miss_sum = 0;
   for (size_t i = 0; i < results.size(); ++i) {
     miss_sum +=
-        1 -
-        ComputeSampleRecall(neighbors[i], results[i].hits, exact.k).value_or(1);
-    neighbors[i] = MergeHits(neighbors[i], results[i].hits);
+        1 - ComputeSampleRecall(neighbors[i].hits, results[i].hits, exact.k)
+                .value_or(1);
+    MergeResults(std::move(results[i]), neighbors[i]);
   }
-  has_found_reference_loss_ |=
-      miss_sum > kMaxReferenceMiss * static_cast<double>(results.size());
+  reference_miss_ =
+      std::max(reference_miss_, miss_sum / static_cast<double>(results.size()));
   co_return absl::OkStatus();
 }
 
 TrialSearcher::Results<LevelTrial> TrialSearcher::TryLevels(
     std::vector<QueryInput> inputs, std::vector<std::vector<Hit>> neighbors,
     SearchOptions options, bool counts_probes) {
+  co_return co_await RunLevelTrials(
+      inputs.size(), counts_probes,
+      [&](std::span<const size_t> indexes, EffortLevel level) {
+        options.trial_level = level;
+        return TryLevel(inputs, neighbors, indexes, options);
+      });
+}
+
+TrialSearcher::Results<TrialSearcher::TrialOutcome> TrialSearcher::TryLevel(
+    std::span<QueryInput> inputs, std::span<const std::vector<Hit>> neighbors,
+    std::span<const size_t> indexes, const SearchOptions& options) {
+  std::vector<QueryInput*> selected;
+  selected.reserve(indexes.size());
+  for (const size_t index : indexes) selected.push_back(&inputs[index]);
+  SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> results,
+                           co_await SearchInputs(std::move(selected), options));
+  std::vector<TrialOutcome> outcomes;
+  for (size_t i = 0; i < results.size(); ++i) {
+    outcomes.push_back(
+        {ComputeSampleRecall(results[i].hits, neighbors[indexes[i]], options.k)
+             .value_or(1),
+         results[i].stats.probe_count});
+  }
+  co_return outcomes;
+}
+
+TrialSearcher::Results<LevelTrial> TrialSearcher::RunLevelTrials(
+    size_t query_count, bool counts_probes, TrialFunction run_trial) {
   const double max_miss_sum =
-      kNegligibleMissShare * static_cast<double>(inputs.size()) *
+      kNegligibleMissShare * static_cast<double>(query_count) *
       (1 - GetTargetRecall(scope_.snapshot.manifest->settings()));
-  std::vector<LevelTrial> trials(inputs.size());
-  std::vector<size_t> indexes(inputs.size());  // Of the unfinished queries.
+  std::vector<LevelTrial> trials(query_count);
+  std::vector<size_t> indexes(query_count);  // Of the unfinished queries.
   std::iota(indexes.begin(), indexes.end(), 0);
   for (size_t step = 0; step < kTrialLevels.size() && !indexes.empty();
        ++step) {
-    options.trial_level = kTrialLevels[step];
-    std::vector<QueryInput*> unfinished;
-    unfinished.reserve(indexes.size());
-    for (const size_t index : indexes) unfinished.push_back(&inputs[index]);
-    SIVF_CO_ASSIGN_OR_RETURN(
-        const std::vector<SearchResult> results,
-        co_await SearchInputs(std::move(unfinished), options));
-    for (size_t i = 0; i < results.size(); ++i) {
-      const double recall =
-          ComputeSampleRecall(results[i].hits, neighbors[indexes[i]], options.k)
-              .value_or(1);
+    SIVF_CO_ASSIGN_OR_RETURN(const std::vector<TrialOutcome> outcomes,
+                             co_await run_trial(indexes, kTrialLevels[step]));
+    for (size_t i = 0; i < outcomes.size(); ++i) {
       LevelTrial& trial = trials[indexes[i]];
-      std::ranges::fill(std::span(trial.misses).subspan(step), 1 - recall);
+      std::ranges::fill(std::span(trial.misses).subspan(step),
+                        1 - outcomes[i].recall);
       std::ranges::fill(std::span(trial.probe_counts).subspan(step),
-                        results[i].stats.probe_count);
+                        outcomes[i].probe_count);
     }
     double miss_sum = 0;
     for (const LevelTrial& trial : trials) miss_sum += trial.misses[step];

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "coordinator/search/query_input.h"
 #include "coordinator/search/search_context.h"
 #include "probing/calibration.h"
@@ -38,15 +39,16 @@ class TrialSearcher {
     // An exact search of the nearest lists verifies this many queries, and all
     // others if it shows a loss.
     size_t verified_query_count = 0;
+    bool are_codes_lossy = false;  // See MakeExactReference.
   };
 
   // Yields at least the true top `options.k` of each query, nearest first.
-  Results<std::vector<Hit>> FindNeighbors(std::vector<QueryInput> inputs,
-                                          SearchOptions options,
-                                          ReferenceEffort effort);
+  Results<SearchResult> FindNeighbors(std::vector<QueryInput> inputs,
+                                      SearchOptions options,
+                                      ReferenceEffort effort);
 
-  // Returns whether FindNeighbors has found that wide bounds lose neighbors.
-  bool HasFoundReferenceLoss() const { return has_found_reference_loss_; }
+  // Returns the greatest mean miss of wide bounds that FindNeighbors has found.
+  double GetReferenceMiss() const { return reference_miss_; }
 
   // Compares searches at ascending levels with `neighbors`. A query's last miss
   // stands for the greater levels once it is negligible. Only if
@@ -55,19 +57,38 @@ class TrialSearcher {
                                 std::vector<std::vector<Hit>> neighbors,
                                 SearchOptions options, bool counts_probes);
 
+  struct TrialOutcome {
+    double recall = 0;
+    uint32_t probe_count = 0;
+  };
+
+  // Yields the outcomes of the queries with the given indexes at a level.
+  using TrialFunction = absl::FunctionRef<Results<TrialOutcome>(
+      std::span<const size_t>, EffortLevel)>;
+
+  // Like TryLevels, for `query_count` queries of any kind.
+  Results<LevelTrial> RunLevelTrials(size_t query_count, bool counts_probes,
+                                     TrialFunction run_trial);
+
   // Returns the sum of EstimateUnreportedWork since the last call.
   Duration TakeUnreportedWork() { return std::exchange(work_, {}); }
 
  private:
+  // Searches for the `inputs` with `indexes`.
+  Results<TrialOutcome> TryLevel(std::span<QueryInput> inputs,
+                                 std::span<const std::vector<Hit>> neighbors,
+                                 std::span<const size_t> indexes,
+                                 const SearchOptions& options);
+
   // Adds the hits of `exact` to `neighbors`, which has an element per input.
   Task<absl::Status> VerifyNeighbors(std::span<const QueryInput> inputs,
                                      SearchOptions exact,
-                                     std::span<std::vector<Hit>> neighbors);
+                                     std::span<SearchResult> neighbors);
 
   const SearchContext& context_;
   const ReadScope& scope_;
   Duration work_{};
-  bool has_found_reference_loss_ = false;
+  double reference_miss_ = 0;
 };
 
 // Makes the stored row `id` behave like an unseen query: `input` holds out that

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/async.h"
-#include "coordinator/recall/reference_search.h"
+#include "coordinator/recall/search_audit.h"
 #include "metadata/manifest.h"
 #include "metadata/probe_inputs.h"
 #include "metadata/recall_methods.h"
@@ -53,32 +53,6 @@ SearchContext MakeBackgroundContext(const SearchContext& foreground,
           .predicts_thresholds = false};
 }
 
-// Sets the recall of `results` and the misses of `sample`. Yields NotFound if
-// no row matches.
-Task<absl::Status> MeasureQuery(TrialSearcher& searcher,
-                                std::vector<QueryInput> inputs,
-                                std::span<const SearchResult> results,
-                                SearchOptions options, bool is_verified,
-                                proto::RecallSample& sample) {
-  const TrialSearcher::ReferenceEffort effort{
-      .probe_count = results[0].stats.probe_count,
-      .verified_query_count = is_verified ? inputs.size() : 0};
-  SIVF_CO_ASSIGN_OR_RETURN(
-      std::vector<std::vector<Hit>> neighbors,
-      co_await searcher.FindNeighbors(inputs, options, effort));
-  const std::optional<double> recall =
-      ComputeSampleRecall(results[0].hits, neighbors[0], options.k);
-  if (!recall.has_value()) co_return absl::NotFoundError("no row matches");
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const std::vector<LevelTrial> trials,
-      co_await searcher.TryLevels(std::move(inputs), std::move(neighbors),
-                                  options, /*counts_probes=*/false));
-  sample.set_recall(*recall);
-  sample.mutable_misses()->Assign(trials[0].misses.begin(),
-                                  trials[0].misses.end());
-  co_return absl::OkStatus();
-}
-
 }  // namespace
 
 RecallSampler::RecallSampler(const NodeContext& node,
@@ -102,7 +76,8 @@ RecallSampler::RecallSampler(const NodeContext& node,
 void RecallSampler::RecordSearch(const std::shared_ptr<Collection>& collection,
                                  MatrixView queries,
                                  const SearchOptions& options,
-                                 std::span<const SearchResult> results) {
+                                 std::span<const SearchResult> results,
+                                 const HitOptions& hit_options) {
   if (results.empty() || !results.front().class_index.has_value()) return;
   const auto [entry, is_new] = reservoirs_.try_emplace(collection->GetId());
   for (size_t i = 0; i < results.size(); ++i) {
@@ -117,10 +92,13 @@ void RecallSampler::RecordSearch(const std::shared_ptr<Collection>& collection,
     const uint64_t key = context_.loop.GenerateRandomBits();
     if (!reservoir.OfferQuery(key)) continue;
     const std::span<const float> vector = queries.GetRow(i);
-    std::optional<Semaphore::Permit> memory =
-        sample_bytes_.TryAcquire(sizeof(SampledQuery) + vector.size_bytes() +
-                                 options.compiled_filter.size());
+    std::optional<Semaphore::Permit> memory = sample_bytes_.TryAcquire(
+        sizeof(SampledQuery) + vector.size_bytes() +
+        options.compiled_filter.size() +
+        hit_options.excluded_group_key.value_or("").size());
     if (!memory.has_value()) continue;
+    HitOptions selection = hit_options;
+    selection.attribute_names.reset();
     reservoir.AddQuery(key,
                        {{vector.begin(), vector.end()},
                         {.k = options.k,
@@ -128,6 +106,7 @@ void RecallSampler::RecordSearch(const std::shared_ptr<Collection>& collection,
                          .is_background = true,
                          .compiled_filter = options.compiled_filter,
                          .filter_clause_count = options.filter_clause_count},
+                        std::move(selection),
                         *std::move(memory)});
   }
   if (is_new) Spawn(context_.loop, RunAudits(collection));
@@ -210,17 +189,20 @@ Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
   const proto::Manifest& manifest = *scope.snapshot.manifest;
   if (manifest.segments().empty()) co_return;
   TrialSearcher searcher(context_, scope);
-  std::vector<QueryInput> inputs =
-      CreateQueryInputs({query.vector, query.vector.size()});
-  const absl::StatusOr<std::vector<SearchResult>> results =
-      co_await searcher.SearchInputs(GetInputPointers(inputs), query.options);
+  SearchAudit audit(searcher, std::move(query.vector), query.options,
+                    query.hit_options);
+  const uint32_t class_index = sample.class_index();
+  const double permitted_miss = 1 - GetTargetRecall(manifest.settings());
+  absl::Status status = co_await audit.RepeatSearch();
   Duration work = TakeWork(searcher);
-  absl::Status status = results.status();
-  if (results.ok()) {
+  if (status.ok()) {
     schedule.RecordSearchWork(work);
-    status = co_await MeasureQuery(
-        searcher, std::move(inputs), *results, std::move(query.options),
-        schedule.NeedsVerification(sample.class_index()), sample);
+    status = co_await audit.MeasureMisses(
+        {.verified_query_count =
+             schedule.NeedsVerification(class_index) ? 1U : 0U,
+         .are_codes_lossy =
+             schedule.AreCodesLossy(class_index, permitted_miss)},
+        sample);
     work += TakeWork(searcher);
   }
   const double core_count = kCpuShare * GetBudgetThreadCount();
@@ -229,11 +211,8 @@ Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
       std::chrono::duration_cast<Duration>(work * cost_factor / core_count),
       loop.GetTime());
   if (!status.ok()) co_return;
-  schedule.RecordReference(sample.class_index(),
-                           searcher.HasFoundReferenceLoss());
-  schedule.RecordMiss(
-      sample.class_index(),
-      (1 - sample.recall()) / (1 - GetTargetRecall(manifest.settings())));
+  schedule.RecordReference(class_index, searcher.GetReferenceMiss());
+  schedule.RecordMiss(class_index, (1 - sample.recall()) / permitted_miss);
   if (untaken_samples_.samples_size() >= kMaxUntakenSampleCount) co_return;
   *sample.mutable_conditions() = GetRecallConditions(manifest);
   sample.set_miss_factor(GetEffortLevels(manifest).ComputeMissFactor());

@@ -27,10 +27,12 @@ class RecallSampler {
   // own metrics and worker statistics, so they affect neither.
   RecallSampler(const NodeContext& node, const SearchContext& foreground);
 
-  // Considers the `results` of one request, without delaying it.
+  // Considers the `results` of one request, without delaying it. With
+  // `hit_options.row_id`, the query is that row's vector.
   void RecordSearch(const std::shared_ptr<Collection>& collection,
                     MatrixView queries, const SearchOptions& options,
-                    std::span<const SearchResult> results);
+                    std::span<const SearchResult> results,
+                    const HitOptions& hit_options = {});
 
   // Has no samples unless the estimate applies to the manifest of `snapshot`.
   MeasuredRecall GetMeasuredRecall(const Snapshot& snapshot) const;
@@ -39,6 +41,7 @@ class RecallSampler {
   struct SampledQuery {
     std::vector<float> vector;
     SearchOptions options;
+    HitOptions hit_options;
     Semaphore::Permit memory;  // Of `sample_bytes_`.
   };
 

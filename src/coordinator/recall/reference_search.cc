@@ -3,9 +3,13 @@
 #include <algorithm>
 #include <chrono>
 #include <cmath>
+#include <iterator>
+#include <string>
 #include <tuple>
+#include <utility>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "coordinator/fanout/scan_cost.h"
 
 namespace sivf {
@@ -15,6 +19,7 @@ namespace {
 // all, and otherwise for a sample of the queries.
 constexpr double kMaxCheapComponentCount = 1 << 22;
 constexpr double kMaxExactComponentCount = 1 << 24;
+constexpr double kMaxLossyComponentCountPerWorker = 1 << 28;
 
 constexpr Duration kWorkPerHit = 1us;
 constexpr Duration kWorkPerList = 50ns;
@@ -43,11 +48,16 @@ SearchOptions MakeWideReference(SearchOptions options, uint32_t probe_count,
 
 SearchOptions MakeExactReference(SearchOptions options,
                                  const SegmentLayout& layout,
-                                 uint32_t dimension) {
+                                 uint32_t dimension, bool are_codes_lossy) {
+  const double component_count = are_codes_lossy
+                                     ? kMaxLossyComponentCountPerWorker *
+                                           static_cast<double>(std::max<size_t>(
+                                               layout.GetWorkerCount(), 1))
+                                     : kMaxExactComponentCount;
   const double list_count = layout.GetMaxListCount();
   options.is_exact = true;
   options.probe_count = static_cast<uint32_t>(
-      std::min(list_count, std::ceil(list_count * kMaxExactComponentCount /
+      std::min(list_count, std::ceil(list_count * component_count /
                                      CountComponents(layout, dimension))));
   return options;
 }
@@ -76,6 +86,33 @@ std::vector<Hit> MergeHits(std::span<const Hit> left,
       hits, {}, [](const Hit& hit) { return std::tie(hit.distance, hit.id); });
   hits.erase(std::ranges::unique(hits).begin(), hits.end());
   return hits;
+}
+
+void MergeResults(SearchResult other, SearchResult& result) {
+  absl::flat_hash_map<RowId, std::string> records;
+  for (SearchResult* source : {&result, &other}) {
+    for (size_t i = 0; i < source->attribute_records.size(); ++i) {
+      records.try_emplace(source->hits[i].id,
+                          std::move(source->attribute_records[i]));
+    }
+  }
+  result.hits = MergeHits(result.hits, other.hits);
+  result.attribute_records.clear();
+  if (records.empty()) return;
+  for (const Hit& hit : result.hits) {
+    result.attribute_records.push_back(std::move(records[hit.id]));
+  }
+}
+
+std::optional<double> ComputeGroupRecall(std::span<const Hit> hits,
+                                         std::span<const Hit> reference_hits) {
+  if (reference_hits.empty()) return std::nullopt;
+  std::vector<Hit> found_hits;
+  std::ranges::set_intersection(hits, reference_hits,
+                                std::back_inserter(found_hits), {},
+                                &Hit::distance, &Hit::distance);
+  return static_cast<double>(found_hits.size()) /
+         static_cast<double>(reference_hits.size());
 }
 
 std::optional<double> ComputeSampleRecall(std::span<const Hit> hits,

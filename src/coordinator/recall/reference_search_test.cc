@@ -32,6 +32,38 @@ TEST(ReferenceSearchTest, ExactReferenceScansTheNearestListsAtAFixedCost) {
   }
 }
 
+TEST(ReferenceSearchTest, ExactReferenceScansFarMoreListsIfTheCodesAreLossy) {
+  const auto manifest = std::make_shared<proto::Manifest>();
+  manifest->add_models()->set_list_count(1024);
+  proto::SegmentInfo& segment = *manifest->add_segments();
+  segment.set_row_count(1 << 21);
+  segment.set_list_end(1024);
+  EXPECT_EQ(MakeExactReference({}, SegmentLayout(manifest), 128,
+                               /*are_codes_lossy=*/true)
+                .probe_count,
+            1024);
+}
+
+TEST(ReferenceSearchTest, WrongRowOfAGroupIsAMissAlthoughItIsNearEnough) {
+  const std::vector<Hit> reference_hits = {{1, 1}, {5, 5}};
+  EXPECT_EQ(
+      ComputeGroupRecall(std::vector<Hit>{{2, 2}, {5, 5}}, reference_hits),
+      0.5);
+  EXPECT_EQ(
+      ComputeGroupRecall(std::vector<Hit>{{2, 1}, {5, 5}}, reference_hits), 1);
+  EXPECT_EQ(ComputeGroupRecall({}, {}), std::nullopt);
+}
+
+TEST(ReferenceSearchTest, MergedHitsKeepTheirAttributeRecords) {
+  SearchResult result{.hits = {{1, 1}, {3, 3}},
+                      .attribute_records = {"a", "c"}};
+  MergeResults({.hits = {{2, 2}, {3, 3}}, .attribute_records = {"b", "c"}},
+               result);
+  EXPECT_EQ(result.hits, (std::vector<Hit>{{1, 1}, {2, 2}, {3, 3}}));
+  EXPECT_EQ(result.attribute_records,
+            (std::vector<std::string>{"a", "b", "c"}));
+}
+
 TEST(ReferenceSearchTest, ComparesWithTheNearestRowsOfBothSearches) {
   struct Case {
     std::string name;

@@ -33,7 +33,7 @@ QueryPlan::QueryPlan(const SearchSetup& setup, QueryInput& input,
     return;
   }
   if (setup.goal.has_value() && class_.has_value()) {
-    is_exact_ |= GetEffort(setup.goal->levels.GetLevel(*class_)).is_exact;
+    is_exact_ |= GetEffort(setup.goal->GetLevel(class_->type)).is_exact;
   }
   if (setup.initial_probe_count > 0) WidenTo(setup.initial_probe_count);
 }

@@ -57,6 +57,27 @@ Plans TakeOtherPrecision(Plans& plans) {
   return taken;
 }
 
+// Returns the groups, or their parts, that consist of `segment_ids`.
+ExcludedGroups FindExcludedGroups(const SegmentLayout& layout,
+                                  std::span<const SegmentId> segment_ids) {
+  ExcludedGroups excluded;
+  if (segment_ids.empty()) return excluded;
+  const auto is_excluded = [&](const proto::SegmentInfo* segment) {
+    return std::ranges::binary_search(segment_ids, segment->segment_id());
+  };
+  for (const SegmentGroup& group : layout.GetGroups()) {
+    if (std::ranges::all_of(group.segments, is_excluded)) {
+      excluded.groups.push_back(&group);
+    } else if (std::ranges::any_of(group.segments, is_excluded)) {
+      for (const SegmentGroup& part : group.GetParts()) {
+        if (is_excluded(part.segments.front()))
+          excluded.groups.push_back(&part);
+      }
+    }
+  }
+  return excluded;
+}
+
 class SearchExecutor {
  public:
   SearchExecutor(const SearchJob& job, const SearchSetup& setup,
@@ -69,7 +90,11 @@ class SearchExecutor {
                                                     : job.scope.deadline),
         plans_(setup, inputs) {}
 
-  Task<absl::Status> Run() { return RunPlans(plans_.GetPointers(), {}); }
+  Task<absl::Status> Run() {
+    return RunPlans(
+        plans_.GetPointers(),
+        FindExcludedGroups(setup_.layout, job_.options.excluded_segment_ids));
+  }
 
  private:
   // Runs all remaining steps of `plans`, the earliest step first. The plans

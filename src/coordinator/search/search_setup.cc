@@ -47,6 +47,10 @@ ProbeGoal CreateGoal(const proto::Manifest& manifest,
                     ? EffortLevels{.trial_level = options.trial_level,
                                    .assumes_audits = !options.is_calibration}
                     : GetEffortLevels(manifest);
+  if (options.request_class_index.has_value()) {
+    goal.request_class = SearchClass::FromIndex(*options.request_class_index);
+    goal.levels.min_level = goal.levels.GetLevel(*goal.request_class);
+  }
   return goal;
 }
 

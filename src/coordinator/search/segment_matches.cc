@@ -28,6 +28,8 @@ void SegmentMatches::AddRound(SegmentMatches round) {
   std::ranges::sort(missing_segment_ids);
   missing_segment_ids.erase(std::ranges::unique(missing_segment_ids).begin(),
                             missing_segment_ids.end());
+  AppendElements(std::move(round.unanswered_segment_ids),
+                 unanswered_segment_ids);
   last_error.Update(std::move(round.last_error));
 }
 

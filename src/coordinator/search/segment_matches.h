@@ -38,6 +38,7 @@ struct SegmentMatches {
   uint32_t routing_count = 0;
   std::vector<NodeId> asked_node_ids;  // Distinct; without hedges and retries.
   std::vector<SegmentId> missing_segment_ids;
+  std::vector<SegmentId> unanswered_segment_ids;  // See SearchResult.
   absl::Status last_error;  // Of the read that lacked those segments.
 };
 

@@ -71,6 +71,7 @@ void DescribeSearch(const Snapshot& snapshot, QueryPlan& plan,
   const SegmentMatches& matches = plan.GetMatches();
   const uint64_t tail_row_count = snapshot.tail.GetRowCount();
   result.missing_segment_ids = matches.missing_segment_ids;
+  result.unanswered_segment_ids = matches.unanswered_segment_ids;
   result.is_routing_shared = plan.IsRoutingShared();
   result.stats.probe_count = plan.GetProbeCount();
   result.stats.routing_count = matches.routing_count;

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "attributes/filter.h"
+#include "probing/effort.h"
 #include "rpc/rpc.h"
 #include "rpc/serialization.h"
 
@@ -26,33 +27,63 @@ std::pair<double, RowId> GetRank(const Hit& hit) {
   return {hit.distance, hit.id};
 }
 
-bool SkipsHits(const HitOptions& options) {
-  return options.group_by.has_value() || options.search_after.has_value();
-}
-
 uint32_t IncreaseK(uint32_t k) {
   return std::min<uint32_t>(k * kRoundGrowthFactor, kMaxK);
 }
 
 }  // namespace
 
+std::vector<SegmentId> UniteSegmentIds(std::vector<SegmentId> left,
+                                       std::span<const SegmentId> right) {
+  left.insert(left.end(), right.begin(), right.end());
+  std::ranges::sort(left);
+  left.erase(std::ranges::unique(left).begin(), left.end());
+  return left;
+}
+
+uint32_t GetSelectionMask(const HitOptions& options) {
+  return (options.row_id.has_value() ? kIdSelection : 0) |
+         (options.group_by.has_value() ? kGroupSelection : 0) |
+         (options.search_after.has_value() ? kCursorSelection : 0) |
+         (options.max_distance.has_value() ? kDistanceSelection : 0);
+}
+
+bool SkipsHits(const HitOptions& options) {
+  return options.group_by.has_value() || options.search_after.has_value();
+}
+
 HitSelection::HitSelection(const SearchOptions& options,
                            const HitOptions& hit_options)
     : options_(options),
       hit_options_(hit_options),
-      round_k_(SkipsHits(hit_options) ? IncreaseK(options.k) : options.k) {}
-
-void HitSelection::ExcludeGroup(std::string_view attribute_record) {
-  if (!hit_options_.group_by.has_value()) return;
-  if (const auto group =
-          FindAttribute(attribute_record, *hit_options_.group_by)) {
-    group_keys_.emplace(group->key);
+      round_k_(SkipsHits(hit_options) ? IncreaseK(options.k) : options.k) {
+  if (hit_options.excluded_group_key.has_value()) {
+    group_keys_.insert(*hit_options.excluded_group_key);
   }
+}
+
+Task<absl::StatusOr<SearchResult>> HitSelection::RunRounds(
+    RoundFunction run_round) {
+  while (!is_complete_) {
+    SIVF_CO_ASSIGN_OR_RETURN(SearchOptions options, PlanRound());
+    SIVF_CO_ASSIGN_OR_RETURN(SearchResult result,
+                             co_await run_round(std::move(options)));
+    SIVF_CO_RETURN_IF_ERROR(AddRound(std::move(result)));
+  }
+  co_return TakeResult();
 }
 
 absl::StatusOr<SearchOptions> HitSelection::PlanRound() const {
   SearchOptions options = options_;
   options.k = round_k_;
+  if (const uint32_t mask = GetSelectionMask(hit_options_); mask != 0) {
+    const SearchClass request_class{
+        .bucket = FindBucket(options_.k),
+        .has_filter = !options_.compiled_filter.empty(),
+        .selection_mask = mask};
+    options.request_class_index =
+        result_.class_index.value_or(request_class.GetIndex());
+  }
   if (!hit_options_.group_by.has_value()) return options;
   options.includes_attributes = true;
   if (group_keys_.empty()) return options;
@@ -78,13 +109,24 @@ bool HitSelection::RecordGroup(RowId id, std::string_view attribute_record) {
                            : ungrouped_ids_.insert(id).second;
 }
 
+void HitSelection::DescribeRound(SearchResult round) {
+  if (!std::exchange(is_first_round_, false)) {
+    round.stats.scanned_row_count += result_.stats.scanned_row_count;
+    round.stats.routing_count += result_.stats.routing_count;
+    // The first round decides the type of the query.
+    round.class_index = result_.class_index;
+    round.stats.is_recall_unaudited = result_.stats.is_recall_unaudited;
+    round.missing_segment_ids = UniteSegmentIds(
+        std::move(round.missing_segment_ids), result_.missing_segment_ids);
+  }
+  result_ = std::move(round);
+}
+
 absl::Status HitSelection::AddRound(SearchResult result) {
   const std::vector<Hit> hits = std::exchange(result.hits, {});
   const std::vector<std::string> records =
       std::exchange(result.attribute_records, {});
-  // A partial result has used up the time for another round.
-  is_complete_ = !SkipsHits(hit_options_) || hits.size() < round_k_ ||
-                 !result.missing_segment_ids.empty();
+  is_complete_ = !SkipsHits(hit_options_) || hits.size() < round_k_;
   const size_t used_count = is_complete_ || round_k_ == kMaxK
                                 ? hits.size()
                                 : hits.size() / kUsedHitDivisor;
@@ -102,10 +144,7 @@ absl::Status HitSelection::AddRound(SearchResult result) {
       selected_.emplace_back(hits[i], record);
     }
   }
-  result.stats.scanned_row_count += result_.stats.scanned_row_count;
-  result.stats.routing_count += result_.stats.routing_count;
-  result.stats.is_recall_unaudited |= result_.stats.is_recall_unaudited;
-  result_ = std::move(result);
+  DescribeRound(std::move(result));
   is_complete_ = is_complete_ || selected_.size() >= options_.k;
   if (!is_complete_ && round_k_ == kMaxK &&
       (group_keys_.size() == previous_group_count ||

@@ -13,8 +13,19 @@
 namespace sivf {
 namespace {
 
-// With `allow_partial`, the segments get this fraction of the remaining time.
-constexpr double kPartialSegmentTimeFraction = 0.75;
+// With `allow_partial`, a round may wait for a missing segment until its
+// deadline. It leaves this part of the remaining time to the tail or, if
+// further rounds may follow, to those.
+constexpr int kTailTimeDivisor = 4;
+constexpr int kLaterRoundTimeDivisor = 2;
+
+// Searches share a batch only if their timeouts are equal, so that of a batched
+// round is reduced in this many steps.
+constexpr int kTimeoutStepCount = 16;
+
+// The keys of the excluded groups exist in the selection, in the filter and in
+// a request.
+constexpr size_t kFilterCopyCount = 3;
 
 absl::StatusOr<proto::AttributeType> FindNamedType(
     const AttributeSchema& schema, std::string_view parameter,
@@ -51,64 +62,60 @@ Task<SelectingSearcher::Results> SelectingSearcher::Search(
   SIVF_CO_RETURN_IF_ERROR(CheckHitOptions(
       collection->GetLatestSnapshot().manifest->settings().attributes(),
       hit_options));
+  Request request{std::move(collection), options, hit_options, deadline};
   if (hit_options.row_id.has_value()) {
     SIVF_CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit,
                              AdmitPinnedSearch());
     const RowId id = *hit_options.row_id;
     co_return co_await ReadFreshSnapshot(
-        context_.fanout, *collection, deadline, [&](const ReadScope& scope) {
-          return SearchById(scope, id, options, hit_options);
-        });
+        context_.fanout, *request.collection, deadline,
+        [&](const ReadScope& scope) { return SearchById(request, scope, id); });
   }
   while (true) {
-    Results results = co_await SearchByVectors(collection, queries, options,
-                                               hit_options, deadline);
+    Results results = co_await SearchByVectors(request, queries);
     if (!absl::IsOutOfRange(results.status())) co_return results;
   }
 }
 
-Task<SelectingSearcher::Results> SelectingSearcher::SearchByVectors(
-    const std::shared_ptr<Collection>& collection, MatrixView queries,
-    const SearchOptions& options, const HitOptions& hit_options,
-    MonotonicTime deadline) {
-  SIVF_CO_ASSIGN_OR_RETURN(const SearchOptions first_options,
-                           HitSelection(options, hit_options).PlanRound());
-  SIVF_CO_ASSIGN_OR_RETURN(
-      std::vector<SearchResult> results,
-      co_await batcher_.Search(collection, queries, first_options, deadline));
-  sampler_.RecordSearch(collection, queries, first_options, results);
-  std::vector<std::pair<size_t, HitSelection>> incomplete;
-  LogIndex snapshot_index = 0;
-  for (size_t i = 0; i < results.size(); ++i) {
-    snapshot_index = results[i].snapshot_version;
-    HitSelection selection(options, hit_options);
-    SIVF_CO_RETURN_IF_ERROR(selection.AddRound(std::move(results[i])));
-    if (selection.IsComplete()) {
-      results[i] = selection.TakeResult();
-    } else {
-      incomplete.emplace_back(i, std::move(selection));
-    }
-  }
-  if (incomplete.empty()) co_return results;
+void SelectingSearcher::Request::RecordRound(const SearchResult& result) {
+  if (result.unanswered_segment_ids.empty()) return;
+  unanswered_segment_ids = UniteSegmentIds(std::move(unanswered_segment_ids),
+                                           result.unanswered_segment_ids);
+}
 
-  SIVF_CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, AdmitPinnedSearch());
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const Snapshot snapshot,
-      co_await collection->GetSnapshotAt(snapshot_index, deadline));
-  const ReadScope scope = context_.fanout.CreateScope(snapshot, deadline);
-  for (auto& [index, selection] : incomplete) {
-    const std::vector<QueryInput> inputs =
-        CreateQueryInputs(queries.GetRows(index, 1));
-    SIVF_CO_RETURN_IF_ERROR(
-        co_await CompleteSelection(scope, inputs.front(), selection));
-    results[index] = selection.TakeResult();
+Task<SelectingSearcher::Results> SelectingSearcher::SearchByVectors(
+    Request& request, MatrixView queries) {
+  SIVF_CO_ASSIGN_OR_RETURN(std::vector<SearchResult> results,
+                           co_await RunBatchedRound(request, queries));
+  std::optional<Semaphore::Permit> permit;
+  std::optional<ReadScope> scope;  // Pinned for the first further round.
+  for (size_t i = 0; i < results.size(); ++i) {
+    const LogIndex snapshot_index = results[i].snapshot_version;
+    // Only one query at a time has the keys of its groups in memory.
+    HitSelection selection(request.options, request.hit_options);
+    SIVF_CO_RETURN_IF_ERROR(selection.AddRound(std::move(results[i])));
+    if (!selection.IsComplete() && !scope.has_value()) {
+      SIVF_CO_ASSIGN_OR_RETURN(Semaphore::Permit admitted, AdmitPinnedSearch());
+      permit.emplace(std::move(admitted));
+      SIVF_CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
+                               co_await request.collection->GetSnapshotAt(
+                                   snapshot_index, request.deadline));
+      scope = context_.fanout.CreateScope(snapshot, request.deadline);
+    }
+    SIVF_CO_ASSIGN_OR_RETURN(
+        results[i], co_await selection.RunRounds([&](SearchOptions options) {
+          return RunPinnedRound(
+              request, *scope, CreateQueryInputs(queries.GetRows(i, 1)).front(),
+              std::move(options));
+        }));
   }
+  sampler_.RecordSearch(request.collection, queries, request.options, results,
+                        request.hit_options);
   co_return results;
 }
 
 Task<SelectingSearcher::Results> SelectingSearcher::SearchById(
-    const ReadScope& scope, RowId id, const SearchOptions& options,
-    const HitOptions& hit_options) {
+    Request& request, const ReadScope& scope, RowId id) {
   const std::vector<RowId> ids = {id};
   SIVF_CO_ASSIGN_OR_RETURN(
       const RowBatch rows,
@@ -117,31 +124,54 @@ Task<SelectingSearcher::Results> SelectingSearcher::SearchById(
     co_return absl::NotFoundError(
         absl::StrFormat("id is %d, but no row has that ID", id));
   }
+  HitOptions hit_options = request.hit_options;
+  if (hit_options.group_by.has_value()) {
+    if (const auto group =
+            FindAttribute(GetAttributeRecord(rows.attribute_records, 0),
+                          *hit_options.group_by)) {
+      hit_options.excluded_group_key.emplace(group->key);
+    }
+  }
   std::vector<QueryInput> inputs = CreateQueryInputs(rows.GetVectors());
   inputs.front().held_out_ids = ids;
-  HitSelection selection(options, hit_options);
-  selection.ExcludeGroup(GetAttributeRecord(rows.attribute_records, 0));
-  SIVF_CO_RETURN_IF_ERROR(
-      co_await CompleteSelection(scope, inputs.front(), selection));
-  std::vector<SearchResult> results;
-  results.push_back(selection.TakeResult());
+  HitSelection selection(request.options, hit_options);
+  std::vector<SearchResult> results(1);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      results.front(), co_await selection.RunRounds([&](SearchOptions options) {
+        return RunPinnedRound(request, scope, inputs.front(),
+                              std::move(options));
+      }));
+  sampler_.RecordSearch(request.collection, rows.GetVectors(), request.options,
+                        results, hit_options);
   co_return results;
 }
 
-Task<absl::Status> SelectingSearcher::CompleteSelection(
-    const ReadScope& scope, const QueryInput& query, HitSelection& selection) {
-  while (!selection.IsComplete()) {
-    SIVF_CO_ASSIGN_OR_RETURN(SearchOptions options, selection.PlanRound());
-    SIVF_CO_ASSIGN_OR_RETURN(
-        SearchResult result,
-        co_await RunPinnedRound(scope, query, std::move(options)));
-    SIVF_CO_RETURN_IF_ERROR(selection.AddRound(std::move(result)));
+Task<SelectingSearcher::Results> SelectingSearcher::RunBatchedRound(
+    Request& request, MatrixView queries) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      SearchOptions options,
+      HitSelection(request.options, request.hit_options).PlanRound());
+  options.excluded_segment_ids = request.unanswered_segment_ids;
+  Duration reserved_time{};
+  if (options.allow_partial && SkipsHits(request.hit_options)) {
+    const Duration step =
+        std::max(options.timeout / kTimeoutStepCount, Duration(1));
+    const Duration remaining_time =
+        std::max(request.deadline - context_.loop.GetTime(), Duration());
+    reserved_time = remaining_time / kLaterRoundTimeDivisor / step * step;
+    options.timeout -= reserved_time;
   }
-  co_return absl::OkStatus();
+  SIVF_CO_ASSIGN_OR_RETURN(
+      std::vector<SearchResult> results,
+      co_await batcher_.Search(request.collection, queries, options,
+                               request.deadline - reserved_time));
+  for (const SearchResult& result : results) request.RecordRound(result);
+  co_return results;
 }
 
 Task<absl::StatusOr<SearchResult>> SelectingSearcher::RunPinnedRound(
-    const ReadScope& scope, QueryInput query, SearchOptions options) {
+    Request& request, const ReadScope& scope, QueryInput query,
+    SearchOptions options) {
   const MonotonicTime now = context_.loop.GetTime();
   if (now >= scope.deadline) {
     co_return absl::DeadlineExceededError(
@@ -154,14 +184,17 @@ Task<absl::StatusOr<SearchResult>> SelectingSearcher::RunPinnedRound(
           : 0;
   SIVF_CO_ASSIGN_OR_RETURN(
       const MemoryBudget::Reservation reservation,
-      budget_.Reserve(options.k * (sizeof(Candidate) + record_bytes)));
+      budget_.Reserve((options.k * (sizeof(Candidate) + record_bytes)) +
+                      (kFilterCopyCount * options.compiled_filter.size())));
   options.max_held_out_count = query.held_out_ids.size();
+  options.excluded_segment_ids = request.unanswered_segment_ids;
+  const Duration reserved_time =
+      (scope.deadline - now) / (SkipsHits(request.hit_options)
+                                    ? kLaterRoundTimeDivisor
+                                    : kTailTimeDivisor);
   const ReadScope segment_scope = context_.fanout.CreateScope(
       scope.snapshot,
-      options.allow_partial
-          ? now + std::chrono::duration_cast<Duration>(
-                      (scope.deadline - now) * kPartialSegmentTimeFraction)
-          : scope.deadline);
+      options.allow_partial ? scope.deadline - reserved_time : scope.deadline);
   QueryOutcome outcome;
   const SearchJob job{.context = context_,
                       .scope = segment_scope,
@@ -172,6 +205,7 @@ Task<absl::StatusOr<SearchResult>> SelectingSearcher::RunPinnedRound(
                       }};
   std::vector<QueryInput*> inputs = {&query};
   SIVF_CO_RETURN_IF_ERROR(co_await RunSearch(job, std::move(inputs)));
+  if (outcome.ok()) request.RecordRound(*outcome);
   co_return outcome;
 }
 

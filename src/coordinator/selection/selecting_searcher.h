@@ -14,9 +14,9 @@
 namespace sivf {
 
 // Runs the searches that have HitOptions, each on one snapshot. The first round
-// of a search by vector is batched, admitted and audited like any other search.
-// Later rounds and searches by ID run alone on their pinned snapshot. Use it on
-// the event loop.
+// of a search by vector is batched and admitted like any other search. Later
+// rounds and searches by ID run alone on their pinned snapshot. The selected
+// hits are audited. Use it on the event loop.
 class SelectingSearcher {
  public:
   using Results = SearchBatcher::Results;
@@ -42,21 +42,25 @@ class SelectingSearcher {
                        const HitOptions& hit_options, MonotonicTime deadline);
 
  private:
-  // Yields OutOfRange if the snapshot expires between the rounds.
-  Task<Results> SearchByVectors(const std::shared_ptr<Collection>& collection,
-                                MatrixView queries,
-                                const SearchOptions& options,
-                                const HitOptions& hit_options,
-                                MonotonicTime deadline);
-  Task<Results> SearchById(const ReadScope& scope, RowId id,
-                           const SearchOptions& options,
-                           const HitOptions& hit_options);
+  struct Request {
+    // Remembers the segments that did not answer in the round of `result`.
+    void RecordRound(const SearchResult& result);
 
-  // Runs the remaining rounds of `selection`.
-  Task<absl::Status> CompleteSelection(const ReadScope& scope,
-                                       const QueryInput& query,
-                                       HitSelection& selection);
-  Task<absl::StatusOr<SearchResult>> RunPinnedRound(const ReadScope& scope,
+    std::shared_ptr<Collection> collection;
+    const SearchOptions& options;
+    const HitOptions& hit_options;
+    MonotonicTime deadline;
+    // No further round of any query waits for these segments. Ascending.
+    std::vector<SegmentId> unanswered_segment_ids;
+  };
+
+  // These two yield OutOfRange if the snapshot expires between the rounds.
+  Task<Results> SearchByVectors(Request& request, MatrixView queries);
+  Task<Results> SearchById(Request& request, const ReadScope& scope, RowId id);
+
+  Task<Results> RunBatchedRound(Request& request, MatrixView queries);
+  Task<absl::StatusOr<SearchResult>> RunPinnedRound(Request& request,
+                                                    const ReadScope& scope,
                                                     QueryInput query,
                                                     SearchOptions options);
   absl::StatusOr<Semaphore::Permit> AdmitPinnedSearch();
