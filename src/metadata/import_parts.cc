@@ -4,6 +4,8 @@
 #include <functional>
 #include <utility>
 
+#include "metadata/manifest.h"
+
 namespace sivf {
 namespace {
 
@@ -34,6 +36,19 @@ IdRanges JoinNearestRanges(const Ranges& ranges) {
 std::vector<NodeId> GetPartHolders(const proto::ImportPartInfo& part) {
   if (part.copy_node_id().empty()) return {part.node_id()};
   return {part.node_id(), part.copy_node_id()};
+}
+
+std::vector<const proto::ImportPartInfo*> ListRequiredParts(
+    const proto::Manifest& manifest) {
+  std::vector<const proto::ImportPartInfo*> required;
+  for (const proto::Job& job : manifest.jobs()) {
+    if (!HasUnpublishedFiles(job)) continue;
+    for (const ImportParts* parts : {&job.parts(), &job.centroid_parts()}) {
+      required.insert(required.end(), parts->pointer_begin(),
+                      parts->pointer_end());
+    }
+  }
+  return required;
 }
 
 void DescribePartIds(std::vector<RowId> ids, proto::ImportPartInfo& part) {

@@ -15,6 +15,10 @@ using ImportParts = google::protobuf::RepeatedPtrField<proto::ImportPartInfo>;
 
 std::vector<NodeId> GetPartHolders(const proto::ImportPartInfo& part);
 
+// Returns the parts and centroid parts of all unpublished imports.
+std::vector<const proto::ImportPartInfo*> ListRequiredParts(
+    const proto::Manifest& manifest);
+
 // Sets the fields of `part` that describe `ids`.
 void DescribePartIds(std::vector<RowId> ids, proto::ImportPartInfo& part);
 

@@ -124,7 +124,13 @@ class WorkerImpl final : public Worker {
           absl::StrFormat("collection %d is not open", collection_id));
     }
     SIVF_RETURN_IF_ERROR(entry->second.reconciler->CheckReadiness());
-    return CheckRecordFiles(*entry->second.context);
+    return CheckImportFiles(*entry->second.context, ImportFileKind::kRecord);
+  }
+
+  absl::Status CheckImportParts(CollectionId collection_id) const override {
+    const auto entry = collections_.find(collection_id);
+    if (entry == collections_.end()) return CheckReadiness(collection_id);
+    return CheckImportFiles(*entry->second.context, ImportFileKind::kPart);
   }
 
   Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> GetModel(
@@ -176,7 +182,11 @@ class WorkerImpl final : public Worker {
     reconciler->Start();
     Spawn(node_.loop, RunGarbageCollector(context));
     Spawn(node_.loop, RunScrubber(context, options_));
-    Spawn(node_.loop, RunRecordRepair(context, options_.scrub_period));
+    // Verifying the parts takes long, and must not delay the records.
+    for (const auto kind : {ImportFileKind::kRecord, ImportFileKind::kPart}) {
+      Spawn(node_.loop,
+            RunImportFileRepair(context, kind, options_.scrub_period));
+    }
     if (options_.max_locked_bytes > 0) {
       Spawn(node_.loop, RunMemoryLocker(context, locked_bytes_));
     }

@@ -52,6 +52,10 @@ class Worker : public ModelSource, public SnapshotRowSource {
   // are loaded and on a disk that is not stalled, or else Unavailable with what
   // is missing.
   virtual absl::Status CheckReadiness(CollectionId collection_id) const = 0;
+
+  // The same for this node's copies of import parts. Those are not synced, so a
+  // power failure can take all copies, which must not make every node unready.
+  virtual absl::Status CheckImportParts(CollectionId collection_id) const = 0;
 };
 
 }  // namespace sivf

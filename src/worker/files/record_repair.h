@@ -1,12 +1,15 @@
-// Keeps this node's copies of the files of import records intact.
+// Keeps this node's copies of the files of unpublished imports intact.
 
 #pragma once
 
+#include <cstdint>
 #include <memory>
 
 #include "worker/collection_context.h"
 
 namespace sivf {
+
+enum class ImportFileKind : uint8_t { kRecord, kPart };
 
 // Copies the file from a holder, unless this node has an intact copy. Does not
 // sync the directory.
@@ -15,11 +18,12 @@ Task<absl::Status> InstallRecordFile(CollectionContext& context,
                                      Throttle& throttle);
 
 // Returns Unavailable unless this node has verified each of its copies.
-absl::Status CheckRecordFiles(const CollectionContext& context);
+absl::Status CheckImportFiles(const CollectionContext& context,
+                              ImportFileKind kind);
 
 // Until the collection is closed, restores the missing copies, and once per
 // `scrub_period` the corrupt ones.
-Task<> RunRecordRepair(std::shared_ptr<CollectionContext> context,
-                       Duration scrub_period);
+Task<> RunImportFileRepair(std::shared_ptr<CollectionContext> context,
+                           ImportFileKind kind, Duration scrub_period);
 
 }  // namespace sivf
