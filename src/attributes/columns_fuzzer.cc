@@ -1,6 +1,7 @@
 // The input is a row count of one byte, and serialized columns. A filter must
 // select the same rows from the columns as from their records.
 
+#include "attributes/record_matcher.h"
 #include "attributes/row_matcher.h"
 #include "attributes/test_support.h"
 #include "base/fuzz_support.h"
@@ -32,7 +33,7 @@ void RunFuzzInput(std::string_view input) {
   RowMatcher(filter, *columns, row_count).MarkRows(0, row_count, mask.data());
   for (size_t row = 0; row < row_count; ++row) {
     SIVF_CHECK(IsRowMarked(mask.data(), row) ==
-               MatchesFilter(filter, columns->GetRecord(row)));
+               RecordMatcher(filter).Matches({columns->GetRecord(row)}));
   }
 }
 

@@ -128,28 +128,6 @@ absl::Status CompileClause(const AttributeSchema& schema,
   return absl::OkStatus();
 }
 
-bool IsKeyInRanges(const proto::Filter& clause, std::string_view key) {
-  const auto range =
-      std::partition_point(clause.ranges().begin(), clause.ranges().end(),
-                           [&](const proto::KeyRange& candidate) {
-                             return !IsBelowEnd(key, candidate);
-                           });
-  return range != clause.ranges().end() && range->begin() <= key;
-}
-
-bool MatchesComparison(const proto::Filter& clause,
-                       const PatchedRecord& record) {
-  std::optional<Attribute> attribute = record.FindAttribute(clause.field());
-  if (!attribute.has_value()) return false;
-  if (!IsArrayType(attribute->type)) {
-    return IsKeyInRanges(clause, attribute->key);
-  }
-  while (const auto element_key = TakeElementKey(attribute->key)) {
-    if (IsKeyInRanges(clause, *element_key)) return true;
-  }
-  return false;
-}
-
 }  // namespace
 
 absl::StatusOr<proto::Filter> CompileFilter(
@@ -157,13 +135,6 @@ absl::StatusOr<proto::Filter> CompileFilter(
   proto::Filter filter;
   SIVF_RETURN_IF_ERROR(CompileClause(schema, expression, "filter", filter));
   return filter;
-}
-
-bool MatchesFilter(const proto::Filter& filter, const PatchedRecord& record) {
-  return EvaluateFilter(filter, /*rows=*/uint64_t{1},
-                        [&](const proto::Filter& clause, uint64_t rows) {
-                          return MatchesComparison(clause, record) ? rows : 0;
-                        }) != 0;
 }
 
 proto::Filter MakeExclusionFilter(const std::string& field,

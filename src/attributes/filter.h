@@ -10,7 +10,6 @@
 #include <string_view>
 #include <vector>
 
-#include "attributes/patch.h"
 #include "attributes/schema.h"
 #include "base/status.h"
 
@@ -64,13 +63,6 @@ Mask EvaluateFilter(const Clause& clause, const Mask& rows,
         remaining & (clause.kind() == proto::Filter::AND ? matches : ~matches);
   }
   return clause.kind() == proto::Filter::OR ? rows & ~remaining : remaining;
-}
-
-bool MatchesFilter(const proto::Filter& filter, const PatchedRecord& record);
-
-inline bool MatchesFilter(const proto::Filter& filter,
-                          std::string_view record) {
-  return MatchesFilter(filter, PatchedRecord{record});
 }
 
 // Returns a filter for the rows whose `field` is absent or has none of `keys`.

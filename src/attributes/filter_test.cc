@@ -5,6 +5,7 @@
 #include <random>
 
 #include "attributes/patch.h"
+#include "attributes/record_matcher.h"
 #include "attributes/row_matcher.h"
 #include "attributes/test_support.h"
 #include "base/test_support.h"
@@ -183,6 +184,18 @@ class RandomFilterTest : public testing::TestWithParam<uint64_t> {
     return filter;
   }
 
+  // Returns an OR of ANDs, whose operands are enough for few rows to match.
+  FilterExpression GenerateWideFilter() {
+    FilterExpression filter{.kind = proto::Filter::OR};
+    filter.operands.resize(100, {.kind = proto::Filter::AND});
+    for (FilterExpression& operand : filter.operands) {
+      while (operand.operands.size() < 5) {
+        operand.operands.push_back(GenerateFilter(0));
+      }
+    }
+    return filter;
+  }
+
   std::mt19937_64 random_{GetParam()};
   const AttributeSchema schema_ = MakeSchema({{"active", "bool"},
                                               {"brand", "keyword"},
@@ -221,9 +234,12 @@ TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
         ASSERT_EQ(updates.GetRecord(columns, row), records[row]);
       }
     }
-    const FilterExpression expression = GenerateFilter(3);
+    FilterExpression expression = GenerateFilter(3);
+    // The comparisons of one field then fill several mask words.
+    if (trial % 100 == 99) expression = GenerateWideFilter();
     ASSERT_OK_AND_ASSIGN(const proto::Filter filter,
                          CompileFilter(schema_, expression));
+    const RecordMatcher record_matcher(filter);
     const RowMatcher matcher(filter, columns, rows.size(), updates);
     const size_t begin = trial % 2 == 0 ? 0 : GenerateIndex(rows.size());
     const size_t end = begin + 1 + GenerateIndex(rows.size() - begin);
@@ -238,7 +254,7 @@ TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
     for (size_t row = begin; row < end; ++row) {
       const bool expected = MatchesByReference(expression, rows[row]);
       expected_count += expected ? 1 : 0;
-      ASSERT_EQ(MatchesFilter(filter, records[row]), expected)
+      ASSERT_EQ(record_matcher.Matches({records[row]}), expected)
           << filter.ShortDebugString();
       ASSERT_EQ(IsRowMarked(mask.data(), row), expected)
           << filter.ShortDebugString();

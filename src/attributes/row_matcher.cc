@@ -18,9 +18,19 @@ constexpr size_t kMinRowsPerCandidate = 32;
 // With more ranges, one binary search per row is faster than a pass per range.
 constexpr size_t kMaxVectorizedRangeCount = 16;
 
-// With more codes, reading each row's array is faster than a binary search in
-// the rows of each code.
-constexpr size_t kMaxPostingListCount = 8;
+// Rough CPU times in nanoseconds; see journal/filter-cost.md.
+constexpr double kRangePassTime = 0.1;     // Per row and range.
+constexpr double kCodeSearchTime = 1;      // Per code and step of the search.
+constexpr double kPostingLookupTime = 40;  // Per code and block.
+constexpr double kPostingTime = 1;
+constexpr double kUpdatedValueTime = 30;  // Per value or element.
+
+// Returns 1 for a scalar column.
+double GetMeanCodeCount(const AttributeColumn* column) {
+  if (column == nullptr) return 1;
+  return 1 + (static_cast<double>(column->element_codes.size()) /
+              static_cast<double>(column->codes.size()));
+}
 
 // Returns a mask of those of the 64 `codes` that are in [begin, end).
 [[gnu::always_inline]] inline uint64_t FindCodesInRange(const uint32_t* codes,
@@ -87,6 +97,10 @@ RowMatcher::Clause RowMatcher::BindClause(const proto::Filter& filter,
     if (updates.FindColumn(filter.field()) != nullptr) {
       clause.updates = std::make_shared<UpdatedComparison>(filter, updates);
       clause.max_match_count += updates.GetMaxRowCount();
+      clause.row_nanoseconds +=
+          kUpdatedValueTime * GetMeanCodeCount(clause.column) *
+          std::min(1.0, static_cast<double>(updates.GetMaxRowCount()) /
+                            static_cast<double>(row_count));
     }
     // Several elements of one array may match.
     clause.max_match_count = std::min(clause.max_match_count, row_count);
@@ -97,6 +111,7 @@ RowMatcher::Clause RowMatcher::BindClause(const proto::Filter& filter,
   for (const proto::Filter& operand : filter.operands()) {
     operands.push_back(BindClause(operand, columns, row_count, updates));
     total_count += operands.back().max_match_count;
+    clause.row_nanoseconds += operands.back().row_nanoseconds;
   }
   // The most selective operand of an AND supplies its candidates.
   std::ranges::sort(operands, {}, &Clause::max_match_count);
@@ -117,13 +132,40 @@ void RowMatcher::BindComparison(const proto::Filter& filter, Clause& clause) {
         keys.has_end() ? column.FindCode(keys.end()) : column.GetCodeEnd()};
     if (codes.begin >= codes.end) continue;
     clause.code_count += codes.end - codes.begin;
-    clause.max_match_count += column.GetRows(codes.begin, codes.end).size();
+    clause.posting_count += column.GetRows(codes.begin, codes.end).size();
     if (!clause.ranges.empty() && clause.ranges.back().end == codes.begin) {
       clause.ranges.back().end = codes.end;
     } else {
       clause.ranges.push_back(codes);
     }
   }
+  clause.max_match_count = clause.posting_count;
+  clause.row_nanoseconds = EstimateComparisonNanoseconds(clause);
+}
+
+double RowMatcher::EstimatePostingNanoseconds(const Clause& clause,
+                                              size_t row_count) {
+  return (kPostingLookupTime * static_cast<double>(clause.code_count)) +
+         (kPostingTime * static_cast<double>(clause.posting_count * row_count) /
+          static_cast<double>(clause.column->codes.size()));
+}
+
+double RowMatcher::EstimateSearchNanoseconds(const Clause& clause) {
+  return kCodeSearchTime * GetMeanCodeCount(clause.column) *
+         static_cast<double>(1 + std::bit_width(clause.ranges.size()));
+}
+
+double RowMatcher::EstimateComparisonNanoseconds(const Clause& clause) {
+  if (clause.ranges.empty()) return 0;
+  if (IsArrayType(clause.column->type)) {
+    // A search evaluates lists, which may fill only a part of a block.
+    constexpr size_t kRowCount = 4 * kMaskWordRowCount;
+    return std::min(EstimatePostingNanoseconds(clause, kRowCount) / kRowCount,
+                    EstimateSearchNanoseconds(clause));
+  }
+  return clause.ranges.size() > kMaxVectorizedRangeCount
+             ? EstimateSearchNanoseconds(clause)
+             : kRangePassTime * static_cast<double>(clause.ranges.size());
 }
 
 // The bound on the root's matches excludes a NOT and an empty AND.
@@ -169,8 +211,15 @@ RowMatcher::MaskBlock RowMatcher::CompareCodes(const Clause& clause,
   MaskBlock matches;
   if (clause.ranges.empty()) return matches;
   const bool is_array = IsArrayType(clause.column->type);
-  if (is_array && clause.code_count <= kMaxPostingListCount) {
-    return ReadPostings(clause, first_word_index, rows);
+  if (is_array) {
+    const size_t row_count = CountMarkedRows(
+        rows.words.data(), 0, MaskBlock::kWordCount * kMaskWordRowCount);
+    const size_t word_count =
+        MaskBlock::kWordCount - std::ranges::count(rows.words, 0);
+    if (EstimatePostingNanoseconds(clause, word_count * kMaskWordRowCount) <
+        EstimateSearchNanoseconds(clause) * static_cast<double>(row_count)) {
+      return ReadPostings(clause, first_word_index, rows);
+    }
   }
   if (is_array || clause.ranges.size() > kMaxVectorizedRangeCount) {
     for (size_t i = 0; i < MaskBlock::kWordCount; ++i) {

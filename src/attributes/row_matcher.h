@@ -25,6 +25,12 @@ class RowMatcher {
   // Returns an upper bound on the number of matching rows.
   size_t GetMaxMatchCount() const { return root_.max_match_count; }
 
+  // Returns the rough CPU time in nanoseconds for which MarkRows evaluates one
+  // row. No result depends on it.
+  double GetRowNanoseconds() const {
+    return do_candidates_match_ ? 0 : root_.row_nanoseconds;
+  }
+
   // Writes those words of the row `mask` that cover the non-empty range [begin,
   // end), and returns the number of matches in the range.
   size_t MarkRows(size_t begin, size_t end, uint64_t* mask) const;
@@ -50,7 +56,9 @@ class RowMatcher {
     const AttributeColumn* column = nullptr;
     std::vector<CodeRange> ranges;  // Ascending, disjoint and non-empty.
     size_t code_count = 0;          // In `ranges`.
+    size_t posting_count = 0;       // Of those codes.
     size_t max_match_count = 0;
+    double row_nanoseconds = 0;  // With the operands.
     // Null unless an update names the field of a comparison.
     std::shared_ptr<const UpdatedComparison> updates;
   };
@@ -59,6 +67,12 @@ class RowMatcher {
                            const AttributeColumns& columns, size_t row_count,
                            const UpdatedColumns& updates);
   static void BindComparison(const proto::Filter& filter, Clause& clause);
+  // Return the rough times of ReadPostings for a range of `row_count` rows, and
+  // of SearchCodes for one row.
+  static double EstimatePostingNanoseconds(const Clause& clause,
+                                           size_t row_count);
+  static double EstimateSearchNanoseconds(const Clause& clause);
+  static double EstimateComparisonNanoseconds(const Clause& clause);
   // Returns the bits of `rows` whose value satisfies `clause`.
   static MaskBlock CompareValues(const Clause& clause, size_t first_word_index,
                                  const MaskBlock& rows);

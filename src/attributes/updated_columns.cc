@@ -5,7 +5,6 @@
 #include <ranges>
 #include <utility>
 
-#include "attributes/filter.h"
 #include "attributes/patch.h"
 
 namespace sivf {
@@ -167,11 +166,12 @@ void UpdatedColumns::PatchMarkedRows(std::vector<uint64_t> row_mask,
 UpdatedComparison::UpdatedComparison(const proto::Filter& comparison,
                                      UpdatedColumns updates)
     : comparison_(comparison),
+      matcher_(comparison_),
       updates_(std::move(updates)),
       column_(*updates_.FindColumn(comparison.field())) {
   for (const UpdatedColumn::Assignment& assignment : column_.assignments) {
-    do_assignments_match_.push_back(MatchesFilter(
-        comparison_, PatchedRecord{.patch = assignment.field_patch}));
+    do_assignments_match_.push_back(
+        matcher_.Matches({.patch = assignment.field_patch}));
   }
 }
 
@@ -198,7 +198,7 @@ uint64_t UpdatedComparison::CorrectMatches(size_t word_index, uint64_t rows,
     const int bit = std::countr_zero(bits);
     if (patches[bit].empty()) continue;
     matches &= ~(uint64_t{1} << bit);
-    if (MatchesFilter(comparison_, PatchedRecord{.patch = patches[bit]})) {
+    if (matcher_.Matches({.patch = patches[bit]})) {
       matches |= uint64_t{1} << bit;
     }
   }

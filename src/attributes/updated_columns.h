@@ -17,6 +17,7 @@
 #include <vector>
 
 #include "attributes/columns.h"
+#include "attributes/record_matcher.h"
 #include "attributes/row_mask.h"
 #include "base/types.h"
 
@@ -130,6 +131,7 @@ class UpdatedComparison {
 
  private:
   const proto::Filter comparison_;
+  const RecordMatcher matcher_;
   const UpdatedColumns updates_;
   const UpdatedColumn& column_;
   std::vector<bool> do_assignments_match_;

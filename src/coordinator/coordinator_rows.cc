@@ -3,6 +3,7 @@
 #include <set>
 #include <utility>
 
+#include "attributes/record_matcher.h"
 #include "base/async.h"
 #include "base/bytes.h"
 #include "coordinator/admission/search_cost.h"
@@ -194,7 +195,8 @@ absl::StatusOr<SearchOptions> AddFilter(SearchOptions options,
   SIVF_ASSIGN_OR_RETURN(options.compiled_filter, SerializeMessage(filter));
   options.filter_clause_count = CountClauses(filter);
   if (options.filter_clause_count > kIncludedClauseCount) {
-    options.tail_rows_per_match = tail.EstimateRowsPerMatch(filter);
+    options.tail_rows_per_match =
+        tail.EstimateRowsPerMatch(RecordMatcher(filter));
   }
   return options;
 }

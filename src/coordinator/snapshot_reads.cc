@@ -3,14 +3,18 @@
 #include <algorithm>
 #include <limits>
 #include <map>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "attributes/filter.h"
+#include "attributes/record_matcher.h"
 #include "base/async.h"
 #include "base/bytes.h"
 #include "base/lowest_ids.h"
+#include "coordinator/fanout/scan_cost.h"
 #include "coordinator/request_checks.h"
 #include "metadata/manifest.h"
 #include "rpc/rpc.h"
@@ -22,15 +26,20 @@ namespace {
 constexpr Duration kSegmentReadTime = 1ms;
 
 // Reads the groups with a segment that satisfies `is_needed`. Yields only the
-// requests that have a response.
+// requests that have a response. `clause_count` is that of the read's filter.
 Task<absl::StatusOr<std::vector<SegmentReadOutcome::Request>>> ReadAllSegments(
     FanoutDriver& fanout, const ReadScope& scope,
     absl::FunctionRef<bool(const proto::SegmentInfo*)> is_needed,
-    FanoutDriver::SetOperation set_operation) {
+    FanoutDriver::SetOperation set_operation, size_t clause_count = 0) {
   ReadTargets targets;
   for (const SegmentGroup& group : scope.layout->GetGroups()) {
-    const auto count = std::ranges::count_if(group.segments, is_needed);
-    if (count > 0) targets.push_back({&group, count * kSegmentReadTime});
+    Duration time{};
+    for (const proto::SegmentInfo* segment : group.segments) {
+      if (!is_needed(segment)) continue;
+      time += kSegmentReadTime +
+              EstimateSegmentFilterTime(segment->row_count(), clause_count);
+    }
+    if (time > Duration::zero()) targets.push_back({&group, time});
   }
   SIVF_CO_ASSIGN_OR_RETURN(
       SegmentReadOutcome outcome,
@@ -50,30 +59,40 @@ absl::Status MakeMalformedResponseError() {
 }
 
 // Calls `visit` on the executor for the live tail rows from `min_id` that
-// match.
-Task<absl::Status> VisitTailMatches(TailPassQueue& tail_passes,
-                                    const ReadScope& scope,
-                                    const std::string& filter_bytes,
-                                    RowId min_id,
-                                    absl::FunctionRef<void(RowId)> visit) {
+// match. Yields the number of the filter's clauses, which is 0 without one.
+Task<absl::StatusOr<size_t>> VisitTailMatches(
+    TailPassQueue& tail_passes, const ReadScope& scope,
+    const std::string& filter_bytes, RowId min_id,
+    absl::FunctionRef<void(RowId)> visit) {
   const TailSnapshot& tail = scope.snapshot.tail;
   absl::StatusOr<proto::Filter> filter = proto::Filter();
-  const auto read_tail = [&] {
-    filter = ParseMessage<proto::Filter>(filter_bytes);
-    if (!filter.ok()) return;
-    tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
-                                     std::span<const float> /*vector*/,
-                                     const PatchedRecord& record) {
-      if (id >= min_id &&
-          (filter_bytes.empty() || MatchesFilter(*filter, record))) {
-        visit(id);
-      }
-    });
+  std::optional<RecordMatcher> matcher;
+  size_t clause_count = 0;
+  std::vector<TailSnapshot> slices = {tail};
+  size_t slice_index = 0;
+  const auto read_slice = [&] {
+    if (slice_index == 0 && !filter_bytes.empty()) {
+      filter = ParseMessage<proto::Filter>(filter_bytes);
+      if (!filter.ok()) return;
+      matcher.emplace(*filter);
+      clause_count = CountClauses(*filter);
+      slices = tail.SplitRows(GetTailSliceRowCount(
+          clause_count + tail.EstimateElementsPerRow(*matcher)));
+    }
+    if (slices.empty()) return;
+    slices[slice_index].VisitRowsWithAttributes(
+        [&](RowId id, LogIndex /*index*/, std::span<const float> /*vector*/,
+            const PatchedRecord& record) {
+          if (id >= min_id && (!matcher || matcher->Matches(record))) visit(id);
+        });
   };
-  SIVF_CO_RETURN_IF_ERROR(co_await tail_passes.RunPass(
-      scope.snapshot.collection_id, tail.GetStoredRowCount(), scope.deadline,
-      read_tail));
-  co_return filter.status();
+  for (; slice_index < slices.size(); ++slice_index) {
+    SIVF_CO_RETURN_IF_ERROR(co_await tail_passes.RunPass(
+        scope.snapshot.collection_id, slices[slice_index].GetStoredRowCount(),
+        scope.deadline, read_slice));
+  }
+  SIVF_CO_RETURN_IF_ERROR(filter.status());
+  co_return clause_count;
 }
 
 }  // namespace
@@ -84,7 +103,8 @@ Task<absl::StatusOr<std::vector<RowId>>> ListRowIds(
     uint32_t limit) {
   LowestIds lowest(limit);
   const auto offer_id = [&](RowId id) { lowest.OfferId(id); };
-  SIVF_CO_RETURN_IF_ERROR(
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const size_t clause_count,
       co_await VisitTailMatches(tail_passes, scope, filter, min_id, offer_id));
   SIVF_CO_ASSIGN_OR_RETURN(
       const auto requests,
@@ -99,7 +119,8 @@ Task<absl::StatusOr<std::vector<RowId>>> ListRowIds(
             if (!filter.empty()) listing.set_filter(filter);
             listing.set_min_id(min_id);
             listing.set_limit(limit);
-          }));
+          },
+          clause_count));
   co_return co_await RunOn(context.loop, context.executor, [&] {
     for (const SegmentReadOutcome::Request& request : requests) {
       std::ranges::for_each(request.response->rows().ids(), offer_id);
@@ -196,15 +217,17 @@ Task<absl::StatusOr<RowCount>> CountSnapshotRows(const SearchContext& context,
     co_return count;
   }
   const auto count_row = [&](RowId /*id*/) { ++count.row_count; };
-  SIVF_CO_RETURN_IF_ERROR(co_await VisitTailMatches(tail_passes, scope, filter,
-                                                    /*min_id=*/0, count_row));
+  SIVF_CO_ASSIGN_OR_RETURN(const size_t clause_count,
+                           co_await VisitTailMatches(tail_passes, scope, filter,
+                                                     /*min_id=*/0, count_row));
   SIVF_CO_ASSIGN_OR_RETURN(
       const auto requests,
       co_await ReadAllSegments(
           context.fanout, scope, [](const proto::SegmentInfo*) { return true; },
           [&](const ReadTargets&, proto::ReadSegmentsRequest& request) {
             request.mutable_count_matches()->set_filter(filter);
-          }));
+          },
+          clause_count));
   for (const SegmentReadOutcome::Request& request : requests) {
     count.row_count += request.response->match_count();
   }

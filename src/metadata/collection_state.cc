@@ -154,12 +154,10 @@ bool CollectionState::IsSlowCommand(const proto::Command& command) const {
     const size_t change_count = write.upsert_ids_size() +
                                 write.delete_ids_size() +
                                 write.stored_matches().ids_size();
-    const size_t edited_count =
-        write.edit().has_filter()
-            ? tail_->GetSnapshot(index_).GetStoredRowCount()
-            : write.edit().ids_size();
-    return changes_.CountCopiedChanges(change_count) > kMaxFastIdCount ||
-           edited_count > kMaxFastEditedRowCount ||
+    // The client chooses the size of a filter, and of the records it reads.
+    return write.edit().has_filter() ||
+           std::cmp_greater(write.edit().ids_size(), kMaxFastEditedRowCount) ||
+           changes_.CountCopiedChanges(change_count) > kMaxFastIdCount ||
            NeedsTailCompaction(change_count);
   }
   if (command.has_open_session() ||

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "attributes/filter.h"
 #include "attributes/patch.h"
+#include "attributes/record_matcher.h"
 #include "log/replicated_log.h"
 #include "metadata/collection_state.h"
 #include "metadata/import_edits.h"
@@ -68,10 +68,11 @@ std::vector<std::pair<RowId, std::string_view>> SelectRows(
     rows.emplace_back(edit.ids(i), edit.patches(i));
   }
   if (!edit.has_filter()) return rows;
+  const RecordMatcher matcher(edit.filter());
   tail.VisitRowsWithAttributes([&](RowId id, LogIndex /*index*/,
                                    std::span<const float> /*vector*/,
                                    const PatchedRecord& record) {
-    if (!MatchesFilter(edit.filter(), record)) return;
+    if (!matcher.Matches(record)) return;
     rows.emplace_back(id, GetAttributeRecord(edit.patches(), 0));
   });
   return rows;

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
-#include "attributes/filter.h"
 #include "attributes/patch.h"
+#include "attributes/record_matcher.h"
 
 namespace sivf {
 namespace {
@@ -57,13 +57,14 @@ RowBatch EditSnapshot::ApplyEdits(LogIndex index, RowBatch rows) const {
   };
   for (const LoggedEdit& logged : edits) {
     const proto::RowEdit& edit = *logged.edit;
+    const RecordMatcher matcher(edit.filter());
     if (IsDeleteByFilter(edit)) {
       absl::erase_if(live_records, [&](const auto& entry) {
-        return MatchesFilter(edit.filter(), entry.second);
+        return matcher.Matches({entry.second});
       });
     } else if (edit.has_filter()) {
       for (auto& [id, record] : live_records) {
-        if (!MatchesFilter(edit.filter(), record)) continue;
+        if (!matcher.Matches({record})) continue;
         patch_record(record, edit.patches(0));
       }
     }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "attributes/record_matcher.h"
 #include "attributes/record_versions.h"
 #include "metadata/state_limits.h"
 
@@ -64,7 +65,8 @@ uint64_t EstimateOverdueHistoryBytes(const Snapshot& snapshot) {
 uint64_t EstimateTailGrowth(const TailSnapshot& tail,
                             const proto::RowEdit& edit) {
   if (!edit.has_filter() || edit.patches().empty()) return 0;
-  const size_t rows_per_match = tail.EstimateRowsPerMatch(edit.filter());
+  const size_t rows_per_match =
+      tail.EstimateRowsPerMatch(RecordMatcher(edit.filter()));
   const size_t match_count = std::min(
       tail.GetRowCount(),
       tail.GetStoredRowCount() /

@@ -6,7 +6,7 @@
 #include <limits>
 #include <ranges>
 
-#include "attributes/filter.h"
+#include "attributes/record_matcher.h"
 #include "tail/tail_chunk.h"
 #include "tail/tail_projector.h"
 #include "tail/tail_scan.h"
@@ -58,7 +58,10 @@ void TailSnapshot::Scan(MatrixView queries, std::span<TopK> results,
     }
     ranges.push_back({&chunk, begin, end});
   });
-  ScanChunks(ranges, {metric_, index_, attribute_filter}, queries, results);
+  std::optional<RecordMatcher> matcher;
+  if (attribute_filter != nullptr) matcher.emplace(*attribute_filter);
+  ScanChunks(ranges, {metric_, index_, matcher ? &*matcher : nullptr}, queries,
+             results);
 }
 
 void TailSnapshot::TrainProjectionIfDue(Executor& executor) const {
@@ -121,22 +124,36 @@ size_t TailSnapshot::CountUnsharedRows(const TailSnapshot& later) const {
   return row_count;
 }
 
-size_t TailSnapshot::EstimateRowsPerMatch(const proto::Filter& filter) const {
+std::optional<PatchedRecord> TailSnapshot::SampleRecord(size_t number) const {
+  constexpr size_t kPrimeStride = 2'654'435'761;
+  if (stored_row_count_ == 0) return std::nullopt;
+  const auto [chunk, row_index] =
+      LocateRow(number * kPrimeStride % stored_row_count_);
+  if (!chunk->GetRow(row_index).IsLiveAt(index_)) return std::nullopt;
+  return chunk->GetAttributeRecord(row_index, index_);
+}
+
+size_t TailSnapshot::EstimateRowsPerMatch(const RecordMatcher& matcher) const {
   constexpr size_t kMaxSampleCount = 64;
   constexpr size_t kMinMatchCount = 2;
-  constexpr size_t kPrimeStride = 2'654'435'761;
-  if (stored_row_count_ == 0) return 0;
   size_t match_count = 0;
   for (size_t count = 1; count <= kMaxSampleCount; ++count) {
-    const auto [chunk, row_index] =
-        LocateRow(count * kPrimeStride % stored_row_count_);
-    if (!chunk->GetRow(row_index).IsLiveAt(index_) ||
-        !MatchesFilter(filter, chunk->GetAttributeRecord(row_index, index_))) {
-      continue;
-    }
+    const std::optional<PatchedRecord> record = SampleRecord(count);
+    if (!record.has_value() || !matcher.Matches(*record)) continue;
     if (++match_count == kMinMatchCount) return count / kMinMatchCount;
   }
   return 0;
+}
+
+size_t TailSnapshot::EstimateElementsPerRow(
+    const RecordMatcher& matcher) const {
+  constexpr size_t kSampleCount = 16;
+  size_t element_count = 0;
+  for (size_t number = 1; number <= kSampleCount; ++number) {
+    const std::optional<PatchedRecord> record = SampleRecord(number);
+    if (record.has_value()) element_count += matcher.CountElements(*record);
+  }
+  return std::bit_floor(element_count / kSampleCount);
 }
 
 LogIndex TailSnapshot::GetInsertIndex(size_t position) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string_view>
 #include <utility>
@@ -19,6 +20,7 @@
 
 namespace sivf {
 
+class RecordMatcher;
 class TailChunk;
 class TailProjector;
 struct TailRow;
@@ -60,8 +62,12 @@ class TailSnapshot {
           visit) const;
 
   // Returns about how many stored rows there are per live row that matches
-  // `filter`, or 0 if a sample of 64 rows has too few matches.
-  size_t EstimateRowsPerMatch(const proto::Filter& filter) const;
+  // `matcher`, or 0 if a sample of 64 rows has too few matches.
+  size_t EstimateRowsPerMatch(const RecordMatcher& matcher) const;
+
+  // Returns about how many array elements `matcher` reads per stored row. It is
+  // 0 or a power of two, so that it rarely differs between snapshots.
+  size_t EstimateElementsPerRow(const RecordMatcher& matcher) const;
 
   // Returns the number of live rows, in constant time.
   size_t GetRowCount() const { return live_row_count_; }
@@ -102,6 +108,9 @@ class TailSnapshot {
 
   // Returns the chunk of the stored row at `position`, and its index there.
   std::pair<const TailChunk*, size_t> LocateRow(size_t position) const;
+
+  // Returns the record of a pseudorandom stored row, unless that is removed.
+  std::optional<PatchedRecord> SampleRecord(size_t number) const;
 
   // Calls `visit` for each chunk with the range of its rows in this snapshot.
   void VisitChunks(

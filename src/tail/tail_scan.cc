@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "attributes/filter.h"
+#include "attributes/record_matcher.h"
 #include "kernels/exact_search.h"
 #include "kernels/projected_screen.h"
 #include "tail/tail_chunk.h"
@@ -30,8 +30,8 @@ std::optional<RowId> ResolveRow(const ChunkRange& range, size_t row_index,
   const TailRow& row = range.chunk->GetRow(row_index);
   if (row_index < range.begin || !row.IsLiveAt(options.index) ||
       (options.filter != nullptr &&
-       !MatchesFilter(*options.filter, range.chunk->GetAttributeRecord(
-                                           row_index, options.index)))) {
+       !options.filter->Matches(
+           range.chunk->GetAttributeRecord(row_index, options.index)))) {
     return std::nullopt;
   }
   return row.id;

@@ -10,10 +10,7 @@
 
 namespace sivf {
 
-namespace proto {
-class Filter;
-}  // namespace proto
-
+class RecordMatcher;
 class TailChunk;
 
 // The rows [`begin`, `end`) of one chunk.
@@ -26,7 +23,7 @@ struct ChunkRange {
 struct TailScanOptions {
   Metric metric = Metric::kL2;
   LogIndex index = 0;                     // Rows are live as of this index.
-  const proto::Filter* filter = nullptr;  // Null matches every row.
+  const RecordMatcher* filter = nullptr;  // Null matches every row.
 };
 
 // Implements TailSnapshot::Scan for `ranges`.

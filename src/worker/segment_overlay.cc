@@ -5,19 +5,18 @@
 #include <limits>
 #include <utility>
 
-#include "attributes/filter.h"
 #include "log/replicated_log.h"
 #include "metadata/manifest.h"
+#include "worker/read/filter_steps.h"
 #include "worker/read/read_operation.h"
 
 namespace sivf {
 namespace {
 
-// The sizes of the parts of an edit.
+// The size of the parts of an edit by ID.
 constexpr size_t kIdsPerStep = 1024;
-constexpr size_t kRowsPerStep = 1024;
 
-// The work of one clause of a filter for one row.
+// The work of a simple write by filter for one row.
 constexpr uint64_t kClauseBytesPerRow = 16;
 
 // The least size of an ID with its patch in the edit history.
@@ -122,9 +121,9 @@ bool SegmentOverlay::EvaluateNextRows(const LoggedEdit& logged,
   }
   const size_t begin = progress_.offset;
   const size_t end = progress_.offset =
-      std::min(begin + kRowsPerStep, row_count);
+      std::min(begin + GetStepRowCount(*matcher), row_count);
   byte_budget -=
-      (end - begin) * CountClauses(edit.filter()) * kClauseBytesPerRow;
+      (end - begin) * (kClauseBytesPerRow + EstimateRowBytes(*matcher));
   const bool has_matches = matcher->MarkRows(begin, end, mask.data()) > 0;
   const bool is_delete = IsDeleteByFilter(edit);
   // An edit without an effect spares the segment a new file at the fold.

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "attributes/filter.h"
+#include "attributes/record_matcher.h"
 #include "base/bytes.h"
 #include "coordinator/fanout/query_chunks.h"
 #include "coordinator/fanout/scan_cost.h"
@@ -91,7 +92,10 @@ Task<absl::StatusOr<proto::ScanTailResponse>> TailPartScanner::ScanPart(
     response.add_candidates();
   }
   const std::vector<TailSnapshot> slices = part.SplitRows(GetTailSliceRowCount(
-      request.filter().empty() ? 0 : CountClauses(filter)));
+      request.filter().empty()
+          ? 0
+          : CountClauses(filter) +
+                part.EstimateElementsPerRow(RecordMatcher(filter))));
   size_t slice_index = 0;
   const auto scan_queries = [&](size_t begin, size_t count) {
     slices[slice_index].Scan(queries.GetRows(begin, count),

@@ -55,9 +55,9 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
   const SearchCost cost = cost_estimator_.EstimateCost(shape);
   const CollectionId collection_id = collection->GetId();
   const int size_class = cost.GetSizeClass();
-  std::optional<SearchId> large_id;
+  std::optional<LargeSearchQueue::SearchId> large_id;
   if (size_class > 0) {
-    large_id = co_await AdmitLargeSearch(
+    large_id = co_await large_searches_.AdmitSearch(
         {collection_id, cost, options.timeout, deadline, shape.worker_count});
     if (!large_id.has_value()) co_return MakeOverloadError();
     has_successor = false;  // The successor may have to wait for this search.
@@ -86,7 +86,7 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
         worker_count = shape.worker_count](Results results) {
          const MonotonicTime now = context_.loop.GetTime();
          if (large_id.has_value()) {
-           RemoveLargeSearch(*large_id, AreComplete(results));
+           large_searches_.RemoveSearch(*large_id, AreComplete(results));
          } else {
            small_searches_.Release(collection_id,
                                    cost.byte_count + cost.attribute_byte_count,
@@ -128,33 +128,6 @@ SearchShape SearchBatcher::GetShape(const Collection& collection,
           .threads_per_worker = context_.executor.GetConcurrency(),
           .max_attribute_record_bytes = GetMaxAttributeRecordBytes(
               snapshot.manifest->settings().attributes())};
-}
-
-Task<std::optional<SearchBatcher::SearchId>> SearchBatcher::AdmitLargeSearch(
-    LargeSearchScheduler::Search search) {
-  const SearchId id = next_search_id_++;
-  const std::optional<MonotonicTime> latest_start_time =
-      large_searches_.AddSearch(id, search, context_.loop.GetTime());
-  const Promise<bool> started(context_.loop);
-  if (latest_start_time.has_value()) start_promises_.emplace(id, started);
-  ResumeStartedSearches();
-  if (!latest_start_time.has_value()) co_return std::nullopt;
-  co_await started.WaitUntil(*latest_start_time, false);
-  // The search may have started between the timeout and this resumption.
-  if (start_promises_.erase(id) == 0) co_return id;
-  RemoveLargeSearch(id, /*is_complete=*/false);
-  co_return std::nullopt;
-}
-
-void SearchBatcher::RemoveLargeSearch(SearchId id, bool is_complete) {
-  large_searches_.RemoveSearch(id, is_complete, context_.loop.GetTime());
-  ResumeStartedSearches();
-}
-
-void SearchBatcher::ResumeStartedSearches() {
-  for (const SearchId id : large_searches_.TakeStartedSearches()) {
-    start_promises_.extract(id).mapped().Resolve(true);
-  }
 }
 
 void SearchBatcher::PostScheduling(QueueIterator queue) {

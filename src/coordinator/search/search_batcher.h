@@ -10,7 +10,7 @@
 #include "base/async.h"
 #include "base/status.h"
 #include "coordinator/admission/admission_controller.h"
-#include "coordinator/admission/large_search_scheduler.h"
+#include "coordinator/admission/large_search_queue.h"
 #include "coordinator/admission/search_cost.h"
 #include "coordinator/search/fresh_search.h"
 #include "metadata/collection.h"
@@ -33,7 +33,7 @@ class SearchBatcher {
       : context_(context),
         max_delay_(max_delay),
         small_searches_(target_latency),
-        large_searches_(target_latency) {}
+        large_searches_(context.loop, target_latency) {}
 
   // Yields by `deadline`, on a snapshot that includes every write acknowledged
   // before this call. Requires valid queries. With `has_successor`, the batch
@@ -77,16 +77,9 @@ class SearchBatcher {
   };
 
   using QueueIterator = std::map<Key, Queue>::iterator;
-  using SearchId = LargeSearchScheduler::SearchId;
 
   SearchShape GetShape(const Collection& collection, MatrixView queries,
                        const SearchOptions& options) const;
-
-  // Yields the ID of the search once it may start, or nullopt if it is refused.
-  Task<std::optional<SearchId>> AdmitLargeSearch(
-      LargeSearchScheduler::Search search);
-  void RemoveLargeSearch(SearchId id, bool is_complete);
-  void ResumeStartedSearches();
 
   // Calls ScheduleBatch once the requests that arrived together are queued.
   void PostScheduling(QueueIterator queue);
@@ -102,10 +95,7 @@ class SearchBatcher {
   std::map<Key, Queue> queues_;
   SearchCostEstimator cost_estimator_;
   AdmissionController small_searches_;
-  LargeSearchScheduler large_searches_;
-  SearchId next_search_id_ = 0;
-  // The large searches that wait for their start, which resolves the promise.
-  std::map<SearchId, Promise<bool>> start_promises_;
+  LargeSearchQueue large_searches_;
 };
 
 }  // namespace sivf

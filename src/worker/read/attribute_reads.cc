@@ -1,27 +1,22 @@
 #include "worker/read/attribute_reads.h"
 
-#include <climits>
 #include <memory>
 #include <optional>
 
 #include "rpc/rpc.h"
+#include "worker/read/filter_steps.h"
 
 namespace sivf {
 
 Task<absl::Status> CreateRowMatchers(ReadOperation& read,
                                      const std::string& filter_bytes) {
-  // Each few bytes of a filter cause a binary search in each segment.
-  constexpr uint64_t kWorkBytesPerFilterByte = 64;
   SIVF_CO_ASSIGN_OR_RETURN(const proto::Filter filter,
                            ParseMessage<proto::Filter>(filter_bytes));
   TimeSlice slice(read);
   for (LiveSegment& live : read.segments) {
-    const size_t row_count = live.segment->GetRowCount();
-    SIVF_CO_RETURN_IF_ERROR(co_await slice.BeginStep(
-        (filter_bytes.size() * kWorkBytesPerFilterByte) +
-        (row_count / CHAR_BIT)));
-    live.matcher = std::make_shared<const RowMatcher>(filter, live.GetColumns(),
-                                                      row_count, live.updates);
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await slice.BeginStep(EstimateBindingBytes(filter_bytes, live)));
+    live.matcher = std::make_shared<RowMatcher>(live.CreateMatcher(filter));
   }
   co_return absl::OkStatus();
 }

@@ -5,10 +5,11 @@
 #include <optional>
 #include <vector>
 
-#include "attributes/filter.h"
+#include "absl/functional/function_ref.h"
 #include "attributes/row_matcher.h"
 #include "base/lowest_ids.h"
 #include "rpc/rpc.h"
+#include "worker/read/filter_steps.h"
 
 namespace sivf {
 namespace {
@@ -16,98 +17,168 @@ namespace {
 // The estimated cost of reading one row's ID out of order, in bytes read.
 constexpr uint64_t kIdReadBytes = 256;
 
-// Returns the cost of evaluating `filter` for all rows, in bytes read.
-uint64_t EstimateFilterBytes(const proto::Filter& filter,
-                             const LiveSegment& live) {
-  return CountClauses(filter) * live.segment->GetRowCount() * sizeof(uint32_t);
+// The rows of one segment that match a filter, or all of them. Its methods work
+// in steps of `slice`, and report a corrupt segment to `read`.
+class SegmentRows {
+ public:
+  SegmentRows(ReadOperation& read, const LiveSegment& live,
+              const proto::Filter* filter, TimeSlice& slice)
+      : read_(read), live_(live), slice_(slice) {
+    if (filter == nullptr) return;
+    matcher_.emplace(live.CreateMatcher(*filter));
+    max_match_count_ = matcher_->GetMaxMatchCount();
+    if (max_match_count_ > 0) mask_.resize(GetMaskWordCount(row_count_));
+  }
+
+  // Adds the number of live matches. Requires a filter.
+  Task<absl::Status> AddMatchCount(uint64_t& count);
+
+  // Offers the IDs of the live matches until `lowest` accepts no more.
+  Task<absl::Status> OfferIds(const proto::ListRowIds& request,
+                              LowestIds& lowest);
+
+ private:
+  // Fills `mask_`, and makes `max_match_count_` exact.
+  Task<absl::Status> MarkMatches();
+
+  // Calls `visit` with the ID of each live row of `mask_`.
+  Task<absl::Status> VisitMarkedIds(absl::FunctionRef<void(RowId)> visit);
+
+  // Offers the live matches by ascending ID from `next_id`, which it advances.
+  // Yields false if it stopped because the rows have cost `byte_budget`.
+  Task<absl::StatusOr<bool>> OfferIdsInOrder(uint64_t row_bytes,
+                                             uint64_t byte_budget,
+                                             RowId& next_id, LowestIds& lowest);
+
+  ReadOperation& read_;
+  const LiveSegment& live_;
+  TimeSlice& slice_;
+  const ChangeSnapshot& changes_ = read_.snapshot.changes;
+  const size_t row_count_ = live_.segment->GetRowCount();
+  std::optional<RowMatcher> matcher_;
+  uint64_t max_match_count_ = row_count_;
+  std::vector<uint64_t> mask_;
+};
+
+Task<absl::Status> SegmentRows::MarkMatches() {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      max_match_count_,
+      co_await MarkRowsInSteps(*matcher_, 0, row_count_, mask_.data(), slice_));
+  co_return absl::OkStatus();
 }
 
-// Calls `visit`, which returns a status, for each stored row that matches.
-template <typename Visit>
-absl::Status VisitMatches(const RowMatcher& matcher, size_t row_count,
-                          Visit visit) {
-  std::vector<uint64_t> mask(GetMaskWordCount(row_count));
-  matcher.MarkRows(0, row_count, mask.data());
-  for (size_t word = 0; word < mask.size(); ++word) {
-    for (uint64_t bits = mask[word]; bits != 0; bits &= bits - 1) {
-      const size_t row = (word * kMaskWordRowCount) + std::countr_zero(bits);
-      if (row >= row_count) break;
-      SIVF_RETURN_IF_ERROR(visit(static_cast<RowPosition>(row)));
+Task<absl::Status> SegmentRows::VisitMarkedIds(
+    absl::FunctionRef<void(RowId)> visit) {
+  for (size_t word = 0; word < mask_.size(); ++word) {
+    if (mask_[word] == 0) continue;
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await slice_.BeginStep(std::popcount(mask_[word]) * kIdReadBytes));
+    for (uint64_t bits = mask_[word]; bits != 0; bits &= bits - 1) {
+      const RowPosition position =
+          (word * kMaskWordRowCount) + std::countr_zero(bits);
+      if (position >= row_count_) break;
+      const absl::StatusOr<RowId> id = live_.segment->GetRowId(position);
+      if (!id.ok()) co_return read_.ReportCorruption(live_, id.status());
+      if (live_.IsLive(changes_, position, *id)) visit(*id);
     }
   }
-  return absl::OkStatus();
+  co_return absl::OkStatus();
 }
 
-// The same for the live rows. `visit` receives the ID and returns nothing.
-template <typename Visit>
-absl::Status VisitLiveMatches(const LiveSegment& live,
-                              const ChangeSnapshot& changes,
-                              const RowMatcher& matcher, Visit visit) {
-  return VisitMatches(
-      matcher, live.segment->GetRowCount(), [&](RowPosition position) {
-        SIVF_ASSIGN_OR_RETURN(const RowId id, live.segment->GetRowId(position));
-        if (live.IsLive(changes, position, id)) visit(id);
-        return absl::OkStatus();
-      });
-}
-
-absl::Status AddMatchCount(const LiveSegment& live,
-                           const ChangeSnapshot& changes,
-                           const proto::Filter& filter, uint64_t& count) {
-  const size_t row_count = live.segment->GetRowCount();
-  const RowMatcher matcher = live.CreateMatcher(filter);
-  if (matcher.GetMaxMatchCount() == 0) return absl::OkStatus();
+Task<absl::Status> SegmentRows::AddMatchCount(uint64_t& count) {
+  if (max_match_count_ == 0) co_return absl::OkStatus();
+  SIVF_CO_RETURN_IF_ERROR(co_await MarkMatches());
   // Looks up the matches in the changes or the reverse, whichever are fewer.
-  if (matcher.GetMaxMatchCount() <
-      changes.CountChanges(live.info->base_index())) {
-    return VisitLiveMatches(live, changes, matcher,
-                            [&](RowId /*id*/) { ++count; });
+  const size_t change_count = changes_.CountChanges(live_.info->base_index());
+  if (max_match_count_ <= change_count) {
+    co_return co_await VisitMarkedIds([&](RowId /*id*/) { ++count; });
   }
-  SIVF_ASSIGN_OR_RETURN(const DeleteBitmap dead_rows,
-                        live.FindDeadRows(changes));
-  return VisitMatches(matcher, row_count, [&](RowPosition position) {
-    if (!dead_rows.IsDeleted(position)) ++count;
-    return absl::OkStatus();
-  });
+  SIVF_CO_RETURN_IF_ERROR(co_await slice_.BeginStep(
+      (change_count * kIdReadBytes) + (max_match_count_ * sizeof(uint64_t))));
+  const absl::StatusOr<DeleteBitmap> dead_rows = live_.FindDeadRows(changes_);
+  if (!dead_rows.ok()) {
+    co_return read_.ReportCorruption(live_, dead_rows.status());
+  }
+  for (size_t word = 0; word < mask_.size(); ++word) {
+    for (uint64_t bits = mask_[word]; bits != 0; bits &= bits - 1) {
+      const size_t row = (word * kMaskWordRowCount) + std::countr_zero(bits);
+      if (row < row_count_ && !dead_rows->IsDeleted(row)) ++count;
+    }
+  }
+  co_return absl::OkStatus();
 }
 
-// Offers the IDs of the live matches until `lowest` accepts no more. A null
-// `filter` matches all rows. Returns the work in bytes read.
-absl::StatusOr<uint64_t> OfferMatchingIds(const LiveSegment& live,
-                                          const ChangeSnapshot& changes,
-                                          const proto::Filter* filter,
-                                          const proto::ListRowIds& request,
-                                          LowestIds& lowest) {
-  const size_t row_count = live.segment->GetRowCount();
-  std::optional<RowMatcher> matcher;
-  std::vector<uint64_t> mask;
-  if (filter != nullptr) {
-    matcher.emplace(*filter, live.GetColumns(), row_count, live.updates);
-    const uint64_t match_count = matcher->GetMaxMatchCount();
-    if (match_count == 0) return 0;
-    // In the order by ID, a page takes limit * row_count / match_count rows.
-    if (match_count * match_count < request.limit() * row_count) {
-      SIVF_RETURN_IF_ERROR(
-          VisitLiveMatches(live, changes, *matcher, [&](RowId id) {
-            if (id >= request.min_id()) lowest.OfferId(id);
-          }));
-      return (match_count * kIdReadBytes) + EstimateFilterBytes(*filter, live);
-    }
-    mask.resize(GetMaskWordCount(row_count));
+Task<absl::StatusOr<bool>> SegmentRows::OfferIdsInOrder(uint64_t row_bytes,
+                                                        uint64_t byte_budget,
+                                                        RowId& next_id,
+                                                        LowestIds& lowest) {
+  for (uint64_t used_bytes = 0; used_bytes < byte_budget;) {
+    SIVF_CO_RETURN_IF_ERROR(co_await slice_.BeginStep(kRowSearchBytes));
+    const uint64_t max_step_bytes =
+        std::min(TimeSlice::kMaxBytes, byte_budget - used_bytes);
+    uint64_t step_bytes = 0;
+    bool is_complete = true;
+    const absl::Status status = live_.segment->VisitRowsById(
+        next_id, [&](RowPosition position, RowId id) {
+          if (!lowest.CanAccept(id)) return false;
+          if (step_bytes >= max_step_bytes) {
+            next_id = id;
+            is_complete = false;
+            return false;
+          }
+          step_bytes += row_bytes;
+          if ((!matcher_.has_value() ||
+               matcher_->MarkRows(position, position + 1, mask_.data()) > 0) &&
+              live_.IsLive(changes_, position, id)) {
+            lowest.OfferId(id);
+          }
+          return true;
+        });
+    if (!status.ok()) co_return read_.ReportCorruption(live_, status);
+    slice_.AddWork(step_bytes);
+    if (is_complete) co_return true;
+    used_bytes += step_bytes;
   }
-  uint64_t byte_count = kRowSearchBytes;
-  SIVF_RETURN_IF_ERROR(live.segment->VisitRowsById(
-      request.min_id(), [&](RowPosition position, RowId id) {
-        if (!lowest.CanAccept(id)) return false;
-        byte_count += kIdReadBytes;
-        if ((!matcher.has_value() ||
-             matcher->MarkRows(position, position + 1, mask.data()) > 0) &&
-            live.IsLive(changes, position, id)) {
-          lowest.OfferId(id);
-        }
-        return true;
-      }));
-  return byte_count;
+  co_return false;
+}
+
+// The order by ID is cheapest if matches are frequent among the next IDs, which
+// no statistic tells. So it continues only until it has cost as much as the
+// next part of the other plan: marking all matches, and reading their IDs.
+Task<absl::Status> SegmentRows::OfferIds(const proto::ListRowIds& request,
+                                         LowestIds& lowest) {
+  RowId next_id = request.min_id();
+  if (!matcher_.has_value()) {
+    co_return (
+        co_await OfferIdsInOrder(kIdReadBytes, UINT64_MAX, next_id, lowest))
+        .status();
+  }
+  if (max_match_count_ == 0) co_return absl::OkStatus();
+  // In the order by ID, a page takes limit * row_count / match_count rows.
+  const auto may_be_frequent = [&] {
+    return max_match_count_ * max_match_count_ >= request.limit() * row_count_;
+  };
+  if (may_be_frequent()) {
+    // A matcher evaluates whole words.
+    const uint64_t filter_bytes = EstimateRowBytes(*matcher_);
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const bool is_complete,
+        co_await OfferIdsInOrder(
+            kIdReadBytes + (kMaskWordRowCount * filter_bytes),
+            row_count_ * (1 + filter_bytes), next_id, lowest));
+    if (is_complete) co_return absl::OkStatus();
+  }
+  SIVF_CO_RETURN_IF_ERROR(co_await MarkMatches());
+  if (may_be_frequent()) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const bool is_complete,
+        co_await OfferIdsInOrder(kIdReadBytes, max_match_count_ * kIdReadBytes,
+                                 next_id, lowest));
+    if (is_complete) co_return absl::OkStatus();
+  }
+  co_return co_await VisitMarkedIds([&](RowId id) {
+    if (id >= next_id) lowest.OfferId(id);
+  });
 }
 
 }  // namespace
@@ -120,10 +191,9 @@ Task<absl::StatusOr<uint64_t>> CountMatchingRows(
   TimeSlice slice(read);
   for (const LiveSegment& live : read.segments) {
     SIVF_CO_RETURN_IF_ERROR(
-        co_await slice.BeginStep(EstimateFilterBytes(filter, live)));
-    const absl::Status status =
-        AddMatchCount(live, read.snapshot.changes, filter, count);
-    if (!status.ok()) co_return read.ReportCorruption(live, status);
+        co_await slice.BeginStep(EstimateBindingBytes(request.filter(), live)));
+    SegmentRows rows(read, live, &filter, slice);
+    SIVF_CO_RETURN_IF_ERROR(co_await rows.AddMatchCount(count));
   }
   co_return count;
 }
@@ -140,13 +210,11 @@ Task<absl::StatusOr<proto::Rows>> ListMatchingRowIds(
   TimeSlice slice(read);
   for (const LiveSegment& live : read.segments) {
     if (!lowest.CanAccept(live.info->min_row_id())) break;
-    const absl::StatusOr<uint64_t> byte_count = OfferMatchingIds(
-        live, read.snapshot.changes, request.has_filter() ? &filter : nullptr,
-        request, lowest);
-    if (!byte_count.ok()) {
-      co_return read.ReportCorruption(live, byte_count.status());
-    }
-    SIVF_CO_RETURN_IF_ERROR(co_await slice.BeginStep(*byte_count));
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await slice.BeginStep(EstimateBindingBytes(request.filter(), live)));
+    SegmentRows rows(read, live, request.has_filter() ? &filter : nullptr,
+                     slice);
+    SIVF_CO_RETURN_IF_ERROR(co_await rows.OfferIds(request, lowest));
   }
   const std::vector<RowId> ids = lowest.TakeSortedIds();
   proto::Rows rows;

@@ -11,6 +11,7 @@
 #include "metadata/candidate_encoding.h"
 #include "metadata/manifest.h"
 #include "segment/scan/filtered_scan.h"
+#include "worker/read/filter_steps.h"
 #include "worker/read/live_row_filter.h"
 #include "worker/read/probe_ranges.h"
 #include "worker/read/request_margins.h"
@@ -210,11 +211,15 @@ uint64_t ScanOperation::EstimateScanBytes(const LiveSegment& segment) const {
   const uint64_t match_count = segment.matcher == nullptr
                                    ? row_count
                                    : segment.matcher->GetMaxMatchCount();
+  const uint64_t filter_bytes =
+      segment.matcher == nullptr || match_count == 0
+          ? 0
+          : row_count * EstimateRowBytes(*segment.matcher);
   if (request_.is_exact() || segment.segment->GetCodes() == nullptr) {
-    return match_count * GetRowBytes(queries_.dimension);
+    return filter_bytes + (match_count * GetRowBytes(queries_.dimension));
   }
-  return std::min(row_count * kCodeBytesPerRow,
-                  match_count * kCodeBytesPerMatch);
+  return filter_bytes + std::min(row_count * kCodeBytesPerRow,
+                                 match_count * kCodeBytesPerMatch);
 }
 
 ScanOperation::Group ScanOperation::MakeGroup(IndexRange segments) const {
@@ -414,11 +419,38 @@ Task<absl::Status> ScanOperation::ScanGroup(const Group& group,
       scans[query].list_ids = list_ids.subspan(probes.begin, probes.GetSize());
     }
     const uint64_t previous_read_count = CountReadRows(scans);
-    SIVF_CO_RETURN_IF_ERROR(ScanSegmentRange(
-        group.segments.GetPart(step % segment_steps, segment_steps), scans));
+    const IndexRange segments =
+        group.segments.GetPart(step % segment_steps, segment_steps);
+    if (!matchers_.empty()) {
+      SIVF_CO_RETURN_IF_ERROR(
+          co_await EvaluateCostlyFilters(segments, scans, slice));
+    }
+    SIVF_CO_RETURN_IF_ERROR(ScanSegmentRange(segments, scans));
     const uint64_t read_bytes = (CountReadRows(scans) - previous_read_count) *
                                 GetRowBytes(queries_.dimension);
     slice.AddWork(read_bytes - std::min(read_bytes, byte_count / step_count));
+  }
+  co_return absl::OkStatus();
+}
+
+// A step has at least one list of one segment, whose filter alone may take
+// seconds. The matcher retains the results for the scan.
+Task<absl::Status> ScanOperation::EvaluateCostlyFilters(
+    IndexRange segments, std::span<const ScanQuery> scans, TimeSlice& slice) {
+  std::vector<uint64_t> mask;
+  for (size_t index = segments.begin; index < segments.end; ++index) {
+    const RowMatcher& matcher = *matchers_[index];
+    if (EstimateRowBytes(matcher) <= kCodeBytesPerMatch) continue;
+    mask.resize(GetMaskWordCount(segments_[index]->GetRowCount()));
+    for (const ScanQuery& scan : scans) {
+      for (const ListId list_id : scan.list_ids) {
+        const auto [begin, end] =
+            segments_[index]->GetDirectory().GetListRange(list_id);
+        SIVF_CO_RETURN_IF_ERROR(
+            (co_await MarkRowsInSteps(matcher, begin, end, mask.data(), slice))
+                .status());
+      }
+    }
   }
   co_return absl::OkStatus();
 }

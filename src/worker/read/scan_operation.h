@@ -72,6 +72,9 @@ class ScanOperation {
                     std::vector<PreparedQuery>& prepared) const;
   Task<absl::Status> ScanGroup(const Group& group, IndexRange queries,
                                std::span<ScanQuery> scans, TimeSlice& slice);
+  Task<absl::Status> EvaluateCostlyFilters(IndexRange segments,
+                                           std::span<const ScanQuery> scans,
+                                           TimeSlice& slice);
   absl::Status ScanSegmentRange(IndexRange range, std::span<ScanQuery> scans);
   absl::StatusOr<proto::ScanResults> MergeShards();
 
