@@ -100,6 +100,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Scrubbing the log's files](log-scrubbing.md): finding damage before a restart does.
 - [Bounding a collection's state](bounded-state.md): checkpoints below 2 GiB.
 - [What `sivf node recover` may discard](forced-recovery.md): ending a wait that only an operator can end.
+- [Fences that outlast etcd and their collection](recovery-fences.md): stopping former replicas for good.
 - [Keeping the losing side of a fork](quarantine.md): files that may be the only copy.
 - [File ownership and garbage collection](file-ownership.md): telling an orphan from an unpublished file.
 - [A restart invalidates confirmed files](restart-fence.md): a lost bitmap in the simulation.
@@ -364,6 +365,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [clone-outlasts-lineage](bug-clone-outlasts-lineage.md),
 [diverged-log-is-accepted](bug-diverged-log-is-accepted.md),
 [empty-etcd-accepts-foreign-catalog](bug-empty-etcd-accepts-foreign-catalog.md),
+[fenced-replicas-serve-again](bug-fenced-replicas-serve-again.md),
 [forced-recovery-ignores-live-nodes](bug-forced-recovery-ignores-live-nodes.md),
 [forced-recovery-kept-version](bug-forced-recovery-kept-version.md),
 [forced-recovery-zones](bug-forced-recovery-zones.md),
@@ -376,6 +378,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [retried-recover-hides-discarded-data](bug-retried-recover-hides-discarded-data.md),
 [returning-nodes-drop-recovered-collection](bug-returning-nodes-drop-recovered-collection.md),
 [returning-nodes-undo-forced-recovery](bug-returning-nodes-undo-forced-recovery.md),
+[row-count-keeps-discarded-deletes](bug-row-count-keeps-discarded-deletes.md),
 [stale-recovery-target](bug-stale-recovery-target.md),
 [two-cloned-logs](bug-two-cloned-logs.md)
 
@@ -440,6 +443,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [empty-segment-stays-on-full-disks](bug-empty-segment-stays-on-full-disks.md),
 [failed-log-disk-is-not-detected](bug-failed-log-disk-is-not-detected.md),
 [failing-disk-is-never-replaced](bug-failing-disk-is-never-replaced.md),
+[foreign-log-bytes-are-served](bug-foreign-log-bytes-are-served.md),
 [full-disk-exclusion-stops-collection](bug-full-disk-exclusion-stops-collection.md),
 [full-disk-never-collects-garbage](bug-full-disk-never-collects-garbage.md),
 [full-disk-stops-folds](bug-full-disk-stops-folds.md),
@@ -449,6 +453,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [record-checksum-errors-cancel](bug-record-checksum-errors-cancel.md),
 [removed-directory-loses-lock](bug-removed-directory-loses-lock.md),
 [row-changes-after-verification](bug-row-changes-after-verification.md),
+[salvage-omits-corrupt-log-end](bug-salvage-omits-corrupt-log-end.md),
 [scrub-reads-page-cache](bug-scrub-reads-page-cache.md),
 [unreadable-log-file-blocks-node](bug-unreadable-log-file-blocks-node.md),
 [unverified-copy-is-confirmed](bug-unverified-copy-is-confirmed.md),

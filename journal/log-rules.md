@@ -34,13 +34,11 @@ A degraded log writes up to about 400 revisions per second. `sivf etcd` compacts
 
 ## Lease
 
-A replica commits entries and reports a read index only within 10 s of asking for the cluster's count of forced recoveries. The time is `CLOCK_BOOTTIME`.
+A replica commits entries and reports a read index only within 10 s of asking for the cluster's [fences](recovery-fences.md), and only if its history is not below its own. The time is `CLOCK_BOOTTIME` plus the forward steps of the wall clock.
 
 - A node that has replicas asks the catalog's [voters](catalog-rules.md#voters) every 2 to 3 s, once for all its logs. It asks etcd only if no majority of them responds.
-- When the count has risen, each replica reads its log's record in etcd, or hears from a leader that has. That record ends a replaced history.
+- etcd counts only if it has the key of the fences, which only a majority's confirmation or an operator creates.
 - Without both etcd and a majority of the voters, a log stops within 10 s, and continues when either returns.
-
-A lease does not expire while a hypervisor stops the machine's clocks.
 
 ## Recovery
 
@@ -61,7 +59,7 @@ restarted before it excluded that one. `sivf node recover --accept-data-loss` th
    or if a node that is live or answers a ping gives no status. Without `--nodes-are-stopped`, it also stops unless at least half of the voters respond.
    A replica does not count after a reboot or a replacement since the log last served. Another voter that was ever replaced counts only if the log has served its present process.
 2. It stores the new configuration in etcd, unless a candidate has changed the record since. No later election can continue the old history.
-3. It raises the recovery count in etcd and on those voters, and waits 11 s for the old [leases](#lease) to expire.
+3. It raises the log's fence in etcd and on the disks of those voters, and waits 11 s for the old [leases](#lease) to expire.
 4. It leads from a checkpoint of its own entries. The epoch jumps by 2^20 and the index by at least 2^32, so that a returning node discards the entries that were lost.
 
 The reported version is the highest commit index of the live nodes. Later entries are kept too, but a lost leader may have acknowledged others at their indexes.

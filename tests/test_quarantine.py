@@ -6,6 +6,7 @@ import shutil
 from collections.abc import Iterable
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from support.attributes import MirroredCollection, assert_stored_rows_equal, get_row_bits
@@ -181,6 +182,30 @@ def test_export_keeps_the_segments_that_predate_a_higher_replication_factor(
 
     assert result.returncode == 0, result.stderr
     assert read_backup_rows(tmp_path / "export") == get_row_bits(mirror.rows)
+
+
+def test_export_reports_a_corrupt_end_of_the_log(start_cluster, tmp_path):
+    cluster = start_cluster()
+    collection = create_mirror(cluster, replication_factor=3).collection
+    # The last write needs n0, whose log would otherwise be allowed to lag.
+    cluster.kill("n2")
+    vector = np.full(DIMENSION, 0.123, "<f4")
+    collection.upsert([5000], vector[np.newaxis])
+    cluster.start()
+    cluster.kill("n0")
+    cluster.get_client("n1").call("DELETE", collection.path)
+    cluster.start()
+    entry = wait_for_entry(cluster, "n0")
+    path = max(cluster.list_files("n0/logs/quarantine/*/log-*"))
+    contents = path.read_bytes()
+    path.write_bytes(contents[: contents.rindex(vector.tobytes())].ljust(len(contents), b"\0"))
+
+    refusal = export_entry(cluster, ["n0"], entry, tmp_path / "export")
+    partial = export_entry(cluster, ["n0"], entry, tmp_path / "export", "--allow-partial")
+
+    assert (refusal.returncode, partial.returncode) == (1, 0)
+    assert "the log ends in a corrupt or partly written record" in refusal.stderr
+    assert 5000 not in read_backup_rows(tmp_path / "export")
 
 
 @pytest.mark.parametrize("has_separate_log_disk", [False, True])

@@ -181,7 +181,8 @@ class Exporter {
   absl::StatusOr<Snapshot> ReplayLog() {
     SIVF_ASSIGN_OR_RETURN(
         const replication::StoredLog stored,
-        replication::LogFiles(file_system_, log_directory_, /*file_bytes=*/0)
+        replication::LogFiles(file_system_, log_directory_,
+                              record_.collection_id(), /*file_bytes=*/0)
             .Load({}, /*is_read_only=*/true));
     const replication::EntryLog& log = stored.log;
     std::unique_ptr<CollectionState> state;
@@ -216,6 +217,11 @@ class Exporter {
       missing_.push_back(
           absl::StrFormat("any writes after snapshot_version %d, because the "
                           "log was corrupt or still being recovered",
+                          log.GetLastIndex()));
+    } else if (stored.has_invalid_end) {
+      missing_.push_back(
+          absl::StrFormat("any writes after snapshot_version %d, because the "
+                          "log ends in a corrupt or partly written record",
                           log.GetLastIndex()));
     }
     return state->GetSnapshot();

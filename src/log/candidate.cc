@@ -146,7 +146,8 @@ absl::Status Candidate::GetElectionStatus() const {
 bool Candidate::NeedsLeader() const {
   // A candidate that cannot sync its own vote would only delay the others.
   return !context_.is_dropped && !context_.is_stopping &&
-         !context_.replica.IsLeader() && context_.storage_status.ok() &&
+         !context_.IsFenced() && !context_.replica.IsLeader() &&
+         context_.storage_status.ok() &&
          context_.GetTime() >=
              context_.unreachable_time + kAbstentionDuration &&
          context_.GetTime() >= context_.leader_expiry_time &&

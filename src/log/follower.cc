@@ -45,13 +45,7 @@ Result<proto::LogAppendResponse> Follower::HandleAppend(
   } else if (request.has_quorum()) {
     context_.leader_expiry_time = now + kFailureTimeout;
   }
-  const uint64_t verified_count = request.verified_recovery_count();
   const bool is_accepted = replica.HandleAppend(std::move(request));
-  // A replica that has missed a recovery of any log then needs no store.
-  if (replica.GetCommittedConfiguration().position().epoch() == epoch) {
-    context_.verified_recovery_count =
-        std::max(context_.verified_recovery_count, verified_count);
-  }
   context_.replication_expiry_time =
       replica.GetMatchedIndex() >= base_index ? now + kFailureTimeout : now;
   context_.changed.NotifyAll();

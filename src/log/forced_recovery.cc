@@ -81,8 +81,12 @@ LogIndex GetLastKeptIndex(const proto::LogReplicaStatus& status,
              : status.commit().index();
 }
 
-bool CanRecoverSafely(const Replica& replica, const LogSurvey& survey) {
+bool CanRecoverSafely(const LogContext& context, const LogSurvey& survey) {
+  const Replica& replica = context.replica;
   const StatusMap& statuses = survey.statuses;
+  if (survey.GetMostRecentStatus().last().index() < context.GetFenceIndex()) {
+    return false;
+  }
   const Configuration& configuration =
       survey.GetMostRecentStatus().configuration();
   const bool is_new = survey.stored.revision == 0 &&
@@ -201,7 +205,7 @@ Result<std::optional<LogSurvey>> SurveyLog(
   }
   survey.most_recent_node_id =
       FindMostRecent(survey.statuses, replica.GetConfiguration());
-  if (CanRecoverSafely(replica, survey)) co_return std::nullopt;
+  if (CanRecoverSafely(context, survey)) co_return std::nullopt;
   EndConfirmations(context, node_ids, survey.statuses);
   SIVF_CO_RETURN_IF_ERROR(co_await CheckSilentNodesAreDown(
       context, node_ids, live_node_ids, survey.statuses));
@@ -339,7 +343,8 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
   const Epoch epoch =
       kForcedEpochGap +
       std::max({survey->stored.record.epoch(), replica.GetPromisedEpoch(),
-                request.highest_promised_epoch()});
+                request.highest_promised_epoch(),
+                context.GetFenceIndex() / kForcedRecoveryIndexGap});
   Configuration configuration;
   *configuration.mutable_position() =
       Position{epoch, GetForcedIndex(epoch, replica.GetLog().GetLastIndex())}
@@ -366,6 +371,8 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
   replica.LearnCommittedConfiguration(configuration);
   SIVF_CO_RETURN_IF_ERROR(
       AddContext(co_await context.lease.RevokeLeases(
+                     context.collection_id,
+                     configuration.position().index() / kForcedRecoveryIndexGap,
                      ListReplacedNodes(*survey), request.are_nodes_stopped()),
                  "cannot fence the former replicas"));
   const LogIndex last_index = replica.GetLog().GetLastIndex();

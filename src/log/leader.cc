@@ -554,7 +554,6 @@ void Leader::SendAppend(const NodeId& node_id, Peer& peer,
         replica_.GetCommittedConfiguration();
   }
   request.set_has_quorum(HasResponsiveQuorum() && context_.HasLease());
-  request.set_verified_recovery_count(context_.verified_recovery_count);
   request.set_is_quorum_writable(context_.is_quorum_writable.value_or(true));
   request.set_should_campaign(NeedsSuccessor() &&
                               peer.commit_index == log.GetLastIndex());

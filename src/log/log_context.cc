@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/logging.h"
+#include "log/replicated_log.h"
 
 namespace sivf::replication {
 
@@ -23,6 +24,11 @@ LogContext::LogContext(
       replica(node.node_id, node.instance_id, std::move(initial_configuration)),
       changed(node.loop),
       replica_contact_time(GetTime()) {}
+
+LogIndex LogContext::GetFenceIndex() const {
+  return lease.GetFences().GetHistoryNumber(collection_id) *
+         kForcedRecoveryIndexGap;
+}
 
 proto::LogReplicaStatus LogContext::GetReplicaStatus() const {
   proto::LogReplicaStatus status = replica.GetStatus();

@@ -100,9 +100,15 @@ struct LogContext {
     co_return collection->statuses;
   }
 
+  // Returns the lowest index of the log's latest history that this node knows.
+  LogIndex GetFenceIndex() const;
+
+  // Whether a forced recovery is known to have replaced this replica's history.
+  bool IsFenced() const { return replica.GetCommitIndex() < GetFenceIndex(); }
+
   // Whether no forced recovery can have replaced this replica's history. Only
   // then may it commit entries and answer reads.
-  bool HasLease() const { return lease.IsValid(verified_recovery_count); }
+  bool HasLease() const { return lease.IsValid() && !IsFenced(); }
 
   proto::LogReplicaStatus GetReplicaStatus() const;
 
@@ -138,8 +144,6 @@ struct LogContext {
   Replica replica;
   Notifier changed;
   AdaptiveTimeout store_timeout{kCallTimeout, kMaxStoreTimeout};
-  // The replica knows of this log's forced recoveries up to this count.
-  uint64_t verified_recovery_count = 0;
   bool is_loaded = false;
   bool is_dropped = false;
   bool is_stopping = false;          // See LogService::HandOverLogs.

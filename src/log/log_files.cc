@@ -13,12 +13,15 @@
 #include "base/crc32c.h"
 #include "base/disk_budget.h"
 #include "base/logging.h"
+#include "log/history.h"
 #include "log/validation.h"
 
 namespace sivf::replication {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
+// Of releases up to 0.4.0, whose frames name no collection and no file.
+constexpr uint32_t kLegacyFormatVersion = 1;
 constexpr std::string_view kCheckpointName = "checkpoint";
 constexpr std::string_view kLogFilePrefix = "log-";
 
@@ -35,6 +38,11 @@ struct FrameHeader {
 // record.
 uint32_t ComputeHeaderChecksum(const FrameHeader& header, uint64_t offset) {
   const uint64_t fields[] = {offset, header.byte_count, header.body_checksum};
+  return ComputeCrc32c(ViewAsBytes(fields));
+}
+
+uint32_t ComputeFileTag(CollectionId collection_id, uint64_t file_number) {
+  const uint64_t fields[] = {collection_id, file_number};
   return ComputeCrc32c(ViewAsBytes(fields));
 }
 
@@ -68,10 +76,12 @@ std::optional<size_t> DecodeFrame(std::string_view bytes, size_t offset,
 }
 
 absl::Status CheckFormatVersion(const Path& path, uint32_t version) {
-  if (version == kFormatVersion) return absl::OkStatus();
-  return absl::FailedPreconditionError(
-      absl::StrFormat("%s has format version %d, expected %d", path.string(),
-                      version, kFormatVersion));
+  if (version == kFormatVersion || version == kLegacyFormatVersion) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "%s has format version %d, expected %d or %d", path.string(), version,
+      kLegacyFormatVersion, kFormatVersion));
 }
 
 // Returns DataLoss if the cause of an error is the file's medium.
@@ -110,9 +120,31 @@ absl::Status Checkpoint::Verify() const {
       header.checksum()));
 }
 
-LogFiles::LogFiles(FileSystem& file_system, Path directory, size_t file_bytes)
+// What the checkpoint and the records so far imply for the next record.
+struct LogFiles::Replay {
+  // Returns false if `committed` is of another log than the earlier ones. That
+  // detects foreign bytes of the legacy format, and those of a clone.
+  bool AddConfiguration(const Configuration& committed) {
+    if (HaveDiverged({latest_configuration}, {committed})) {
+      return false;
+    }
+    if (GetPosition(committed) > GetPosition(latest_configuration)) {
+      latest_configuration = committed;
+    }
+    return true;
+  }
+
+  Configuration latest_configuration;
+  Position synced_position;
+  // No release writes the legacy format after the present one.
+  bool accepts_legacy = true;
+};
+
+LogFiles::LogFiles(FileSystem& file_system, Path directory,
+                   CollectionId collection_id, size_t file_bytes)
     : file_system_(file_system),
       directory_(std::move(directory)),
+      collection_id_(collection_id),
       file_bytes_(file_bytes) {}
 
 absl::StatusOr<StoredLog> LogFiles::Load(
@@ -122,29 +154,30 @@ absl::StatusOr<StoredLog> LogFiles::Load(
   if (absl::IsNotFound(names.status())) return stored;
   SIVF_RETURN_IF_ERROR(names.status());
 
+  Replay replay;
   SIVF_ASSIGN_OR_RETURN(stored.checkpoint, LoadCheckpoint());
   if (stored.checkpoint) {
     const proto::LogCheckpointHeader& header = stored.checkpoint->header;
     stored.log = EntryLog(Position::FromProto(header.position()),
                           header.configuration());
     stored.stable_index = header.position().index();
+    replay.latest_configuration = header.configuration();
     SIVF_ASSIGN_OR_RETURN(
         checkpoint_version_,
         file_system_.GetFileVersion(directory_ / kCheckpointName));
   }
   files_.clear();
-  Position synced_position;
   for (const std::string& name : *names) {
     FileInfo file;
     if (name.starts_with(kLogFilePrefix) &&
         absl::SimpleAtoi(name.substr(kLogFilePrefix.size()), &file.number)) {
-      SIVF_RETURN_IF_ERROR(
-          ReplayFile(file, stored, synced_position, is_read_only));
+      SIVF_RETURN_IF_ERROR(ReplayFile(file, stored, replay, is_read_only));
       files_.push_back(file);
     }
   }
   // The checkpoint may have superseded the last record's entries.
   const Position base = stored.log.GetBase();
+  const Position synced_position = replay.synced_position;
   if (synced_position.index > base.index && synced_position > base &&
       !stored.log.Contains(synced_position)) {
     LogWarning("%s has lost synced entries: it ends at index %d, expected %d",
@@ -189,6 +222,7 @@ absl::Status LogFiles::AppendRecord(proto::LogFileRecord record) {
     SIVF_RETURN_IF_ERROR(CreateLogFile());
   }
   record.set_format_version(kFormatVersion);
+  record.set_file_tag(ComputeFileTag(collection_id_, files_.back().number));
   const std::string frame = EncodeFrame(record, synced_byte_count_);
   const absl::Status status = open_file_->WriteAt(synced_byte_count_, frame);
   SIVF_ASSIGN_OR_RETURN(const FileVersion written, open_file_->GetVersion());
@@ -210,9 +244,10 @@ absl::Status LogFiles::WriteCheckpoint(const Checkpoint& checkpoint) {
                                       DiskPriority::kControl,
                                       checkpoint.data.size()));
   const Path path = directory_ / kCheckpointName;
+  proto::LogCheckpointHeader header = checkpoint.header;
+  header.set_collection_id(collection_id_);
   SIVF_RETURN_IF_ERROR(WriteFileAtomically(
-      file_system_, path,
-      EncodeFrame(checkpoint.header, /*offset=*/0) + checkpoint.data));
+      file_system_, path, EncodeFrame(header, /*offset=*/0) + checkpoint.data));
   SIVF_ASSIGN_OR_RETURN(checkpoint_version_, file_system_.GetFileVersion(path));
   return absl::OkStatus();
 }
@@ -263,7 +298,7 @@ absl::Status LogFiles::VerifyCheckpoint() const {
   SIVF_RETURN_IF_ERROR(file->ReadAt(0, chunk));
   proto::LogCheckpointHeader header;
   const std::optional<size_t> header_end =
-      DecodeFrame(chunk, /*offset=*/0, header);
+      DecodeCheckpointHeader(chunk, header);
   uint32_t checksum = 0;
   for (uint64_t offset = header_end.value_or(byte_count); offset < byte_count;
        offset += chunk.size()) {
@@ -307,7 +342,8 @@ absl::Status LogFiles::VerifyFile(const FileInfo& file) const {
       ReadWholeFile(file_system_, path, FileSystem::OpenMode::kReadUncached));
   proto::LogFileRecord record;
   for (size_t offset = 0; offset < file.byte_count;) {
-    const std::optional<size_t> end = DecodeFrame(bytes, offset, record);
+    const std::optional<size_t> end =
+        DecodeRecord(bytes, offset, file.number, file.is_legacy, record);
     if (!end) {
       return absl::DataLossError(absl::StrFormat(
           "%s has no intact record at offset %d", path.string(), offset));
@@ -358,13 +394,33 @@ Path LogFiles::GetLogFilePath(uint64_t number) const {
   return directory_ / absl::StrFormat("%s%012d", kLogFilePrefix, number);
 }
 
+std::optional<size_t> LogFiles::DecodeRecord(
+    std::string_view bytes, size_t offset, uint64_t file_number,
+    bool accepts_legacy, proto::LogFileRecord& record) const {
+  const std::optional<size_t> end = DecodeFrame(bytes, offset, record);
+  if (!end) return std::nullopt;
+  const bool is_foreign =
+      record.format_version() == kFormatVersion
+          ? record.file_tag() != ComputeFileTag(collection_id_, file_number)
+          : record.format_version() == kLegacyFormatVersion && !accepts_legacy;
+  return is_foreign ? std::nullopt : end;
+}
+
+std::optional<size_t> LogFiles::DecodeCheckpointHeader(
+    std::string_view bytes, proto::LogCheckpointHeader& header) const {
+  const std::optional<size_t> end = DecodeFrame(bytes, /*offset=*/0, header);
+  const bool is_foreign = header.format_version() == kFormatVersion &&
+                          header.collection_id() != collection_id_;
+  return is_foreign ? std::nullopt : end;
+}
+
 absl::StatusOr<std::optional<Checkpoint>> LogFiles::LoadCheckpoint() const {
   const Path path = directory_ / kCheckpointName;
   absl::StatusOr<std::string> bytes = ReadStoredFile(file_system_, path);
   if (absl::IsNotFound(bytes.status())) return std::nullopt;
   SIVF_RETURN_IF_ERROR(bytes.status());
   Checkpoint checkpoint;
-  if (const auto end = DecodeFrame(*bytes, /*offset=*/0, checkpoint.header)) {
+  if (const auto end = DecodeCheckpointHeader(*bytes, checkpoint.header)) {
     SIVF_RETURN_IF_ERROR(
         CheckFormatVersion(path, checkpoint.header.format_version()));
     checkpoint.data = std::move(bytes->erase(0, *end));
@@ -375,23 +431,25 @@ absl::StatusOr<std::optional<Checkpoint>> LogFiles::LoadCheckpoint() const {
 }
 
 absl::Status LogFiles::ReplayFile(FileInfo& file, StoredLog& stored,
-                                  Position& synced_position,
-                                  bool is_read_only) const {
+                                  Replay& replay, bool is_read_only) const {
   const Path path = GetLogFilePath(file.number);
   SIVF_ASSIGN_OR_RETURN(const std::string bytes,
                         ReadStoredFile(file_system_, path));
   proto::LogFileRecord record;
   size_t intact_start = 0;
   size_t intact_end = 0;
+  bool is_corrupt = false;
   // Invalid bytes at the end are a torn write. If an intact record follows
   // them, they were synced and are corrupt.
   for (size_t offset = 0; offset < bytes.size();) {
-    const std::optional<size_t> end = DecodeFrame(bytes, offset, record);
+    const std::optional<size_t> end =
+        DecodeRecord(bytes, offset, file.number, replay.accepts_legacy, record);
     if (!end) {
       ++offset;
       continue;
     }
     if (offset != intact_end) {
+      is_corrupt = true;
       LogWarning("%s is corrupt in bytes [%d, %d)", path.string(), intact_end,
                  offset);
     }
@@ -400,17 +458,29 @@ absl::Status LogFiles::ReplayFile(FileInfo& file, StoredLog& stored,
     SIVF_RETURN_IF_ERROR(CheckFormatVersion(path, record.format_version()));
     SIVF_RETURN_IF_ERROR(
         AddContext(ValidateMessage(record.batch()), path.string()));
+    replay.accepts_legacy = record.format_version() == kLegacyFormatVersion;
+    file.is_legacy |= replay.accepts_legacy;
+    if (file.is_legacy != replay.accepts_legacy ||
+        !replay.AddConfiguration(record.state().committed_configuration())) {
+      return absl::DataLossError(absl::StrFormat(
+          "the record at offset %d of %s belongs to another log than the "
+          "checkpoint or an earlier record",
+          intact_start, path.string()));
+    }
     stored.state = record.state();
-    synced_position = GetEndPosition(record.batch());
-    file.max_index = std::max(file.max_index, synced_position.index);
+    replay.synced_position = GetEndPosition(record.batch());
+    const LogIndex end_index = replay.synced_position.index;
+    file.max_index = std::max(file.max_index, end_index);
+    // Corrupt bytes may be the start of another file's block.
+    if (file.is_legacy && is_corrupt) continue;
     if (stored.log.Merge(std::move(*record.mutable_batch()),
                          stored.stable_index)) {
-      stored.stable_index =
-          std::max(stored.stable_index,
-                   std::min(record.stable_index(), synced_position.index));
+      stored.stable_index = std::max(
+          stored.stable_index, std::min(record.stable_index(), end_index));
     }
   }
   file.byte_count = intact_end;
+  if (!bytes.empty()) stored.has_invalid_end = intact_end < bytes.size();
   if (is_read_only) return absl::OkStatus();
   // The last record may be only in the page cache, and after a failed sync even
   // count as clean there.

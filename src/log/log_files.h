@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <string_view>
 
 #include "base/file_system.h"
 #include "base/status.h"
@@ -35,6 +36,8 @@ struct StoredLog {
   EntryLog log;  // Its base is the checkpoint's position, or zero.
   proto::LogReplicaState state;
   LogIndex stable_index = 0;
+  // Whether the files end in a torn write or in corrupt records.
+  bool has_invalid_end = false;
 };
 
 // All calls block. One of WriteCheckpoint and VerifyCheckpoint may run
@@ -43,13 +46,15 @@ struct StoredLog {
 class LogFiles {
  public:
   // Starts another log file when one exceeds `file_bytes`.
-  LogFiles(FileSystem& file_system, Path directory, size_t file_bytes);
+  LogFiles(FileSystem& file_system, Path directory, CollectionId collection_id,
+           size_t file_bytes);
 
   // Returns the longest intact prefix of the log; a missing directory is an
   // empty log. Clears `state.is_complete` if a synced entry is lost. Returns
   // FailedPrecondition for an unknown format version, and DataLoss for a file
-  // that opens but cannot be read. Call it before writing, and then without
-  // `is_read_only`, so that it syncs what it returns.
+  // that opens but cannot be read, or for files that mix the records of two
+  // logs. Call it before writing, and then without `is_read_only`, so that it
+  // syncs what it returns.
   absl::StatusOr<StoredLog> Load(const Configuration& initial_configuration,
                                  bool is_read_only = false);
 
@@ -107,20 +112,32 @@ class LogFiles {
     LogIndex max_index = 0;
     uint64_t byte_count = 0;  // Up to the end of the last synced record.
     uint64_t inode_number = 0;
+    // Whether it has records of the format that does not name their file.
+    bool is_legacy = false;
     bool was_truncated = false;  // A later write may have extended it again.
     std::shared_ptr<WriteTracker> writes = std::make_shared<WriteTracker>();
   };
 
+  struct Replay;
+
   Path GetLogFilePath(uint64_t number) const;
+  // Both return the offset of the frame's end, or nullopt if no intact frame of
+  // that file starts there.
+  std::optional<size_t> DecodeRecord(std::string_view bytes, size_t offset,
+                                     uint64_t file_number, bool accepts_legacy,
+                                     proto::LogFileRecord& record) const;
+  std::optional<size_t> DecodeCheckpointHeader(
+      std::string_view bytes, proto::LogCheckpointHeader& header) const;
   absl::StatusOr<std::optional<Checkpoint>> LoadCheckpoint() const;
-  absl::Status ReplayFile(FileInfo& file, StoredLog& stored,
-                          Position& synced_position, bool is_read_only) const;
+  absl::Status ReplayFile(FileInfo& file, StoredLog& stored, Replay& replay,
+                          bool is_read_only) const;
   absl::Status VerifyFile(const FileInfo& file) const;
   bool IsOverwritten(const FileInfo& file, const FileVersion& version) const;
   absl::Status CreateLogFile();
 
   FileSystem& file_system_;
   const Path directory_;
+  const CollectionId collection_id_;
   const size_t file_bytes_;
   std::deque<FileInfo> files_;       // By ascending number.
   std::unique_ptr<File> open_file_;  // The last of `files_`, or nullptr.

@@ -10,10 +10,11 @@ namespace sivf {
 std::vector<std::string> GenerateFuzzSeeds() { return GenerateRandomSeeds(32); }
 
 void RunFuzzInput(std::string_view input) {
+  constexpr CollectionId kCollectionId = 7;
   constexpr size_t kFileBytes = 100;
   MessageGenerator generator(input);
   MemoryFileSystem file_system;
-  replication::LogFiles files(file_system, "/log", kFileBytes);
+  replication::LogFiles files(file_system, "/log", kCollectionId, kFileBytes);
   for (size_t count = generator.ChooseIndex(8); count > 0; --count) {
     proto::LogFileRecord record;
     generator.FillMessage(*record.mutable_batch());
@@ -32,7 +33,8 @@ void RunFuzzInput(std::string_view input) {
             .ok());
   }
   const auto stored =
-      replication::LogFiles(file_system, "/log", kFileBytes).Load({});
+      replication::LogFiles(file_system, "/log", kCollectionId, kFileBytes)
+          .Load({});
   if (!stored.ok()) return;
   SIVF_CHECK(stored->stable_index <= stored->log.GetLastIndex());
   stored->log.GetConfigurationAt(stored->stable_index);

@@ -7,6 +7,7 @@
 namespace sivf::replication {
 namespace {
 
+constexpr CollectionId kCollectionId = 7;
 constexpr const char* kFirstFile = "/log/log-000000000001";
 
 class LogFilesTest : public ::testing::Test {
@@ -17,7 +18,7 @@ class LogFilesTest : public ::testing::Test {
   StoredLog Reopen(size_t file_bytes = 1 << 20) {
     files_.reset();
     file_system_.LosePower(MemoryFileSystem::UnsyncedChanges::kDropAll);
-    files_.emplace(file_system_, "/log", file_bytes);
+    files_.emplace(file_system_, "/log", kCollectionId, file_bytes);
     return files_->Load({}).value();
   }
 
@@ -126,7 +127,7 @@ TEST_F(LogFilesTest, LoadMakesRecordOfFailedSyncDurable) {
   file_system_.SetSyncFailing(true);
   EXPECT_FALSE(AppendEntry({1, 1}, 1).ok());
   file_system_.SetSyncFailing(false);
-  files_.emplace(file_system_, "/log", 1);
+  files_.emplace(file_system_, "/log", kCollectionId, 1);
   ASSERT_EQ(files_->Load({})->log.GetLastIndex(), 2);
   EXPECT_EQ(Reopen().log.GetLastIndex(), 2);
 }
@@ -153,11 +154,11 @@ TEST_F(LogFilesTest, ContinuesFromCheckpointUnlessItIsCorrupt) {
 TEST_F(LogFilesTest, RefusesUnknownFormatVersion) {
   Reopen();
   Checkpoint checkpoint = Checkpoint::Create({1, 3}, {}, "state");
-  checkpoint.header.set_format_version(2);
+  checkpoint.header.set_format_version(3);
   ASSERT_OK(files_->WriteCheckpoint(checkpoint));
   EXPECT_THAT(files_->Load({}).status(),
               IsError(absl::StatusCode::kFailedPrecondition,
-                      "format version 2, expected 1"));
+                      "format version 3, expected 1 or 2"));
 }
 
 }  // namespace

@@ -121,14 +121,17 @@ TEST_P(LogInstancesTest, ProcessReplacedBeforeTheFirstElectionFormsNoQuorum) {
     store.SetReachable(cluster_->GetHostName(node), false);
     cluster_->RunFor(1s);
   }
-  ASSERT_THAT(store.GetImage().entries, ::testing::IsEmpty());
+  const auto has_record = [&] {
+    return store.GetImage().entries.contains(
+        MakeLogRecordKey(LogTestCluster::kCollectionId));
+  };
+  ASSERT_FALSE(has_record());
 
   const size_t replacement = StartReplacement(1, {});
   cluster_->StartNode(0);
   cluster_->PartitionNodes({0, replacement});
   // The other side claims an epoch, but cannot publish its configuration.
-  ASSERT_TRUE(cluster_->RunUntil(
-      [&] { return !store.GetImage().entries.empty(); }, 5s));
+  ASSERT_TRUE(cluster_->RunUntil(has_record, 5s));
   cluster_->RunFor(2ms);
   store.SetAvailable(false);
   AppendEntries(0, 1);

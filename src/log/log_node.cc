@@ -190,6 +190,10 @@ Result<std::optional<LogIndex>> LogNode::ForceRecovery(
   // Of the requests, each of which may take effect although its call has
   // failed.
   std::optional<RecoveryPlan> requested;
+  if (are_nodes_stopped) {
+    // The survey reports a failure of the store.
+    (co_await context_.lease.ForceRestoration()).IgnoreError();
+  }
   while (!context_.is_dropped && context_.GetTime() < deadline) {
     const auto plan =
         co_await PlanForcedRecovery(context_, get_live_node_ids_(),
@@ -378,16 +382,18 @@ Task<> LogNode::MaintainLease() {
   };
   while (co_await context_.WaitUntil(MonotonicTime::max(), is_replica)) {
     const bool had_lease = context_.HasLease();
+    // Restores a fence that was lost, or that an earlier release never wrote.
+    context_.lease.GetFences().RaiseFence(
+        context_.collection_id,
+        context_.replica.GetCommitIndex() / kForcedRecoveryIndexGap);
     co_await context_.lease.RenewIfDue();
-    const uint64_t count = context_.lease.GetRecoveryCount();
-    // If the recovery was of this log, its record ends the replica's epoch.
-    if (context_.verified_recovery_count < count &&
-        (co_await ReadStoredEpoch(context_)).ok()) {
-      context_.verified_recovery_count =
-          std::max(context_.verified_recovery_count, count);
+    if (context_.IsFenced()) {
+      context_.replica.Resign();
+      // The record names the replicas of the new history.
+      (co_await ReadStoredEpoch(context_, ReadMode::kReadIndex)).IgnoreError();
     }
     if (!had_lease) context_.changed.NotifyAll();
-    co_await SleepFor(context_.node.loop, context_.HasLease()
+    co_await SleepFor(context_.node.loop, context_.lease.IsValid()
                                               ? kLeaseCheckInterval
                                               : kLeaseRetryDelay);
   }
@@ -587,6 +593,11 @@ std::string LogNode::GetWaitingReason() const {
         "this node's log has diverged from that of %s; restart the nodes that "
         "belong to a clone or hold abandoned entries",
         absl::StrJoin(context_.diverged_node_ids, ", "));
+  }
+  if (context_.IsFenced()) {
+    return "a forced recovery has replaced this node's log, which awaits the "
+           "new replicas; if they are lost, or the recovery was interrupted, "
+           "run `sivf node recover --accept-data-loss`";
   }
   if (const absl::Status status = candidate_.GetElectionStatus();
       !status.ok()) {

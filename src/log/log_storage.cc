@@ -55,7 +55,7 @@ LogStorage::LogStorage(LogContext& context, Applier& applier,
       files_(
           context.node.file_system,
           GetLogDirectory(context.node.data_directory, context.collection_id),
-          context.options.file_bytes),
+          context.collection_id, context.options.file_bytes),
       next_scrub_time_(context.GetTime() + context.options.scrub_period) {}
 
 Task<> LogStorage::Load() {

@@ -41,6 +41,7 @@ class SupersededLogTest : public LogTestFixture {
     std::vector<LogIndex> indexes;
     for (const QuarantineEntry& entry : entries.value()) {
       replication::LogFiles files(disk, quarantine.GetLogDirectory(entry.name),
+                                  LogTestCluster::kCollectionId,
                                   /*file_bytes=*/0);
       indexes.push_back(
           files.Load({}, /*is_read_only=*/true)->log.GetLastIndex());

@@ -15,6 +15,7 @@
 #include "base/async.h"
 #include "base/crc32c.h"
 #include "base/logging.h"
+#include "cluster/cluster_keys.h"
 #include "log/replicated_log.h"
 #include "simulation/simulated_cluster.h"
 #include "sivf/log.pb.h"
@@ -164,6 +165,7 @@ class LogTestCluster : private AppliedHistory,
   proto::LogEpochRecord GetStoredRecord() {
     proto::LogEpochRecord record;
     for (const auto& [key, entry] : GetStore().GetImage().entries) {
+      if (key != MakeLogRecordKey(kCollectionId)) continue;
       EXPECT_TRUE(record.ParseFromString(entry.key_value.value));
     }
     return record;

@@ -20,15 +20,20 @@ constexpr Duration kRenewalRetryDelay = 100ms;
 // Covers clocks whose rates differ by a tenth.
 constexpr Duration kRevocationDelay = RecoveryLease::kDuration * 11 / 10;
 
-// Among the catalog's keys, so that a view with new voters has the count too.
-std::string GetCountKey() {
-  return std::string(kClusterKeyPrefix) + "recovery_count";
+// Among the catalog's keys, so that a view with new voters has the fences too.
+std::string GetFenceKey() {
+  return std::string(kClusterKeyPrefix) + "recovery_fences";
 }
 
-// The nodes replace a malformed value like a lost one.
-uint64_t ParseCount(const KeyValue& entry) {
-  const auto state = ParseMessage<proto::LogLeaseState>(entry.value);
-  return state.ok() ? state->recovery_count() : 0;
+absl::Status MakeFencingError(const std::vector<NodeId>& missing_ids) {
+  return absl::FailedPreconditionError(absl::StrFormat(
+      "the voters %s are unreachable, were replaced or cannot write to their "
+      "disks, and the others are too few to fence the former replicas. If "
+      "those still run, they would acknowledge writes that are lost. Reconnect "
+      "the voters, or make sure that their unreachable or earlier processes "
+      "have stopped and pass --nodes-are-stopped (`nodes_are_stopped` in the "
+      "API)",
+      absl::StrJoin(missing_ids, ", ")));
 }
 
 // That many nodes intersect every majority.
@@ -58,17 +63,15 @@ RecoveryLease::RecoveryLease(const NodeContext& node,
     : node_(node),
       directory_(directory),
       get_node_ids_(std::move(get_node_ids)),
+      fences_(node),
       renewal_ended_(node.loop) {
   node_.GetRpc().Serve(kExchangeLeaseState,
-                       [this](auto request, MonotonicTime /*deadline*/) {
-                         return HandleExchange(std::move(request));
+                       [this](auto request, MonotonicTime deadline) {
+                         return HandleExchange(std::move(request), deadline);
                        });
-}
-
-bool RecoveryLease::IsValid(uint64_t verified_count) const {
-  const auto next = expiry_times_.upper_bound(verified_count);
-  return next != expiry_times_.begin() &&
-         node_.loop.GetBootTime() < std::prev(next)->second;
+  if (directory_ != nullptr) {
+    directory_->Subscribe([this] { HandleViewChange(); });
+  }
 }
 
 Task<> RecoveryLease::RenewIfDue() {
@@ -85,104 +88,138 @@ Task<> RecoveryLease::RenewIfDue() {
 Task<absl::Status> RecoveryLease::CheckRevocable(std::set<NodeId> ignored_ids) {
   const auto missing_ids =
       co_await AskVoters(GetBlockingSize, std::move(ignored_ids));
-  if (!missing_ids) co_return absl::OkStatus();
-  co_return absl::FailedPreconditionError(absl::StrFormat(
-      "the voters %s are unreachable or were replaced, and the others are too "
-      "few to fence the former replicas. If those still run, they would "
-      "acknowledge writes that are lost. Reconnect the voters, or make sure "
-      "that their unreachable or earlier processes have stopped and pass "
-      "--nodes-are-stopped (`nodes_are_stopped` in the API)",
-      absl::StrJoin(*missing_ids, ", ")));
+  co_return missing_ids ? MakeFencingError(*missing_ids) : absl::OkStatus();
 }
 
-Task<absl::Status> RecoveryLease::RevokeLeases(std::set<NodeId> ignored_ids,
+Task<absl::Status> RecoveryLease::RevokeLeases(CollectionId collection_id,
+                                               uint64_t history_number,
+                                               std::set<NodeId> ignored_ids,
                                                bool are_nodes_stopped) {
-  // No node may have learned the new count before this call.
-  SIVF_CO_RETURN_IF_ERROR(co_await StoreCount(0));
-  SIVF_CO_RETURN_IF_ERROR(co_await StoreCount(GetRecoveryCount() + 1));
-  // Later voters learn the count from the store.
+  proto::LogLeaseState request;
+  proto::LogFences::Fence& fence = *request.mutable_fences()->add_fences();
+  fence.set_collection_id(collection_id);
+  fence.set_history_number(history_number);
+  fences_.MergeFences(request.fences());
+  SIVF_CO_RETURN_IF_ERROR(co_await MergeWithStore(Duration::max()));
+  // Later voters learn the fence from the store.
   if (directory_ != nullptr) {
     SIVF_CO_RETURN_IF_ERROR(co_await directory_->RefreshView(
         node_.loop.GetTime() + kMaxStoreTimeout));
   }
-  const absl::Status status = co_await CheckRevocable(std::move(ignored_ids));
-  if (!are_nodes_stopped) SIVF_CO_RETURN_IF_ERROR(status);
+  const auto missing_ids = co_await AskVoters(
+      GetBlockingSize, std::move(ignored_ids), std::move(request));
+  if (missing_ids && !are_nodes_stopped) {
+    co_return MakeFencingError(*missing_ids);
+  }
   co_await SleepFor(node_.loop, kRevocationDelay);
   co_return absl::OkStatus();
 }
 
+Task<absl::Status> RecoveryLease::ForceRestoration() {
+  MergeView();
+  if (stored_checksum_.has_value()) co_return absl::OkStatus();
+  co_await AskVoters(GetMajoritySize, {});
+  co_return co_await MergeWithStore(Duration::max());
+}
+
 bool RecoveryLease::MergeView() {
-  proto::LogLeaseState state;
-  proto::VoterSet& voters = *state.mutable_voters();
+  proto::VoterSet voters;
   std::vector<NodeId> initial_ids;
   if (directory_ == nullptr) {
     initial_ids = get_node_ids_();
   } else {
     if (directory_->GetView() == nullptr) return false;
     const Catalog& catalog = directory_->GetCatalog();
-    const KeyValue* entry = catalog.FindStoredKey(GetCountKey());
-    view_count_ = entry == nullptr ? 0 : ParseCount(*entry);
-    state.set_recovery_count(view_count_);
+    MergeStoredFences(catalog.FindStoredKey(GetFenceKey()));
     voters = catalog.GetVoters();
     if (voters.version() == 0) {
       initial_ids = catalog.ListMajorityQuorums().front().node_ids;
     }
   }
   voters.mutable_node_ids()->Add(initial_ids.begin(), initial_ids.end());
-  if (voters.version() == state_.voters().version()) {
-    *state_.mutable_voters() = voters;
-  }
-  MergeState(state);
+  if (voters.version() >= voters_.version()) voters_ = voters;
   return true;
 }
 
-void RecoveryLease::MergeState(const proto::LogLeaseState& state) {
-  state_.set_recovery_count(
-      std::max(GetRecoveryCount(), state.recovery_count()));
-  if (state.voters().version() > state_.voters().version()) {
-    *state_.mutable_voters() = state.voters();
+void RecoveryLease::HandleViewChange() {
+  // The store needs its copy before the voters fail, even without any log.
+  if (MergeView() && !AreFencesStored() && voters_.version() != 0 &&
+      directory_->GetView()->controller_node_id == node_.node_id) {
+    Spawn(node_.loop, RenewIfDue());
   }
 }
 
+void RecoveryLease::MergeStoredFences(const KeyValue* entry) {
+  stored_checksum_.reset();
+  if (entry == nullptr) return;
+  const auto state = ParseMessage<proto::LogLeaseState>(entry->value);
+  // A corrupt value counts as a lost one.
+  if (!state.ok() || !state->has_fences()) return;
+  stored_checksum_ = ComputeFenceChecksum(state->fences());
+  fences_.MergeFences(state->fences());
+}
+
+bool RecoveryLease::AreFencesStored() const {
+  return stored_checksum_ == fences_.GetChecksum();
+}
+
+void RecoveryLease::MergeState(const proto::LogLeaseState& state) {
+  fences_.MergeFences(state.fences());
+  if (state.voters().version() > voters_.version()) voters_ = state.voters();
+}
+
 Task<absl::StatusOr<proto::LogLeaseState>> RecoveryLease::HandleExchange(
-    proto::LogLeaseState request) {
+    proto::LogLeaseState request, MonotonicTime deadline) {
+  co_await fences_.WaitUntilLoaded();
+  proto::LogLeaseState response;
   if (!MergeView()) {
-    co_return absl::UnavailableError(
-        absl::StrFormat("%s has not read the catalog", node_.node_id));
+    response.set_is_unconfirmed(true);
+    *response.mutable_fences() = fences_.ToProto();
+    co_return response;
   }
   MergeState(request);
-  co_return state_;
+  if (request.has_fences()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await fences_.WaitUntilSynced(deadline));
+  }
+  *response.mutable_voters() = voters_;
+  if (request.fence_checksum() != fences_.GetChecksum()) {
+    *response.mutable_fences() = fences_.ToProto();
+  }
+  co_return response;
 }
 
 Task<> RecoveryLease::Renew() {
   Duration send_time = node_.loop.GetBootTime();
-  const bool has_majority =
-      !(co_await AskVoters(GetMajoritySize, {})).has_value();
-  if (has_majority) ExtendLease(send_time);
-  // The second condition restores a count that the store has lost.
-  if (!has_majority || view_count_ < GetRecoveryCount()) {
-    send_time = node_.loop.GetBootTime();
-    if ((co_await StoreCount(GetRecoveryCount())).ok()) {
-      ExtendLease(send_time);
-      // After a loss of the store, the catalog's voters may have a lower
-      // version.
-      state_.clear_voters();
+  co_await fences_.WaitUntilLoaded();
+  unconfirmed_fences_.Clear();
+  if (!(co_await AskVoters(GetMajoritySize, {})).has_value()) {
+    ExtendLease(send_time);
+    // Only while a majority's confirmation lasts are the fences complete.
+    if (!AreFencesStored()) {
+      (co_await MergeWithStore(expiry_time_)).IgnoreError();
     }
+  } else {
+    send_time = node_.loop.GetBootTime();
+    const absl::Status status = co_await MergeWithStore(Duration::min());
+    // A voter may await its admission because the store was rolled back.
+    if (status.ok() && fences_.HasFences(unconfirmed_fences_)) {
+      ExtendLease(send_time);
+    }
+    // After a loss of the store, the catalog's voters may have a lower version.
+    if (status.ok() || absl::IsNotFound(status)) voters_.Clear();
   }
   renewal_time_ =
       std::max(renewal_time_, node_.loop.GetBootTime() + kRenewalRetryDelay);
 }
 
 void RecoveryLease::ExtendLease(Duration send_time) {
-  std::erase_if(expiry_times_,
-                [&](const auto& expiry) { return expiry.second < send_time; });
-  expiry_times_[GetRecoveryCount()] = send_time + kDuration;
+  expiry_time_ = send_time + kDuration;
   renewal_time_ = send_time + kRenewalInterval;
 }
 
 Task<std::optional<std::vector<NodeId>>> RecoveryLease::AskVoters(
     size_t (*get_required_count)(const std::vector<NodeId>&),
-    std::set<NodeId> ignored_ids) {
+    std::set<NodeId> ignored_ids, proto::LogLeaseState request) {
   struct Round {
     Notifier call_ended;
     std::set<NodeId> asked_ids;
@@ -191,11 +228,14 @@ Task<std::optional<std::vector<NodeId>>> RecoveryLease::AskVoters(
   };
   const auto round = std::make_shared<Round>(
       Round{Notifier(node_.loop), std::move(ignored_ids)});
+  const Duration timeout = request.has_fences() ? kVoteTimeout : kCallTimeout;
   while (true) {
     // A response may name later voters.
     MergeView();
+    *request.mutable_voters() = voters_;
+    request.set_fence_checksum(fences_.GetChecksum());
     const std::vector<CatalogQuorum> quorums =
-        ListQuorums(state_.voters(), get_required_count);
+        ListQuorums(voters_, get_required_count);
     const CatalogQuorum* unsatisfied =
         FindUnsatisfiedQuorum(quorums, round->confirming_ids);
     if (unsatisfied == nullptr) co_return std::nullopt;
@@ -204,10 +244,12 @@ Task<std::optional<std::vector<NodeId>>> RecoveryLease::AskVoters(
         if (!round->asked_ids.insert(node_id).second) continue;
         ++round->pending_count;
         Spawn(node_.loop,
-              node_.GetRpc().Call(node_id, kExchangeLeaseState, state_,
-                                  node_.loop.GetTime() + kCallTimeout),
+              node_.GetRpc().Call(node_id, kExchangeLeaseState, request,
+                                  node_.loop.GetTime() + timeout),
               [this, round, node_id](const auto& response) {
-                if (response.ok()) {
+                if (response.ok() && response->is_unconfirmed()) {
+                  unconfirmed_fences_.MergeFrom(response->fences());
+                } else if (response.ok()) {
                   MergeState(*response);
                   round->confirming_ids.insert(node_id);
                 }
@@ -223,30 +265,31 @@ Task<std::optional<std::vector<NodeId>>> RecoveryLease::AskVoters(
   }
 }
 
-Task<absl::Status> RecoveryLease::StoreCount(uint64_t min_count) {
-  const auto read_count = [&](MonotonicTime deadline) {
-    return node_.store.ReadKey(GetCountKey(), deadline, ReadMode::kTransaction);
+Task<absl::Status> RecoveryLease::MergeWithStore(Duration creation_deadline) {
+  const auto read_key = [&](MonotonicTime deadline) {
+    return node_.store.ReadKey(GetFenceKey(), deadline, ReadMode::kTransaction);
   };
-  proto::LogLeaseState stored;
   while (true) {
     SIVF_CO_ASSIGN_OR_RETURN(
         const std::optional<KeyValue> entry,
-        co_await CallStore(node_.loop, store_timeout_, read_count));
-    stored.set_recovery_count(entry ? ParseCount(*entry) : 0);
-    if (stored.recovery_count() >= min_count) break;
-    stored.set_recovery_count(min_count);
-    const auto write_count = [&](MonotonicTime deadline) {
+        co_await CallStore(node_.loop, store_timeout_, read_key));
+    MergeStoredFences(entry ? &*entry : nullptr);
+    if (AreFencesStored()) co_return absl::OkStatus();
+    if (!stored_checksum_ && node_.loop.GetBootTime() >= creation_deadline) {
+      co_return absl::NotFoundError("etcd has lost the recovery fences");
+    }
+    proto::LogLeaseState state;
+    *state.mutable_fences() = fences_.ToProto();
+    const auto write_key = [&](MonotonicTime deadline) {
       return node_.store.CompareAndSwap(
-          GetCountKey(), entry ? entry->revision : 0,
-          SerializeMessage(stored).value(), /*lease_id=*/0, deadline);
+          GetFenceKey(), entry ? entry->revision : 0,
+          SerializeMessage(state).value(), /*lease_id=*/0, deadline);
     };
     const absl::Status status =
-        (co_await CallStore(node_.loop, store_timeout_, write_count)).status();
-    if (status.ok()) break;
+        (co_await CallStore(node_.loop, store_timeout_, write_key)).status();
+    if (status.ok()) stored_checksum_ = ComputeFenceChecksum(state.fences());
     if (!absl::IsAborted(status)) co_return status;
   }
-  MergeState(stored);
-  co_return absl::OkStatus();
 }
 
 }  // namespace sivf::replication

@@ -34,6 +34,8 @@ class SuspendableLoop final : public EventLoop {
 
 class RecoveryLeaseTest : public testing::Test {
  protected:
+  static constexpr CollectionId kCollectionId = 7;
+
   struct Node {
     explicit Node(const NodeContext& base)
         : loop(base.loop),
@@ -53,9 +55,16 @@ class RecoveryLeaseTest : public testing::Test {
   void RenewLease(size_t node) {
     cluster_.RunTask(node, GetLease(node).RenewIfDue());
   }
+  // Fences history 0.
   absl::Status RevokeLeases(size_t node) {
     return cluster_.RunTask(
-        node, GetLease(node).RevokeLeases({}, /*are_nodes_stopped=*/false));
+        node, GetLease(node).RevokeLeases(kCollectionId, /*history_number=*/1,
+                                          {}, /*are_nodes_stopped=*/false));
+  }
+  bool MayServe(size_t node, uint64_t history_number) {
+    return GetLease(node).IsValid() &&
+           GetLease(node).GetFences().GetHistoryNumber(kCollectionId) <=
+               history_number;
   }
 
   SimulatedCluster cluster_{/*seed=*/1, /*node_count=*/4,
@@ -66,57 +75,105 @@ class RecoveryLeaseTest : public testing::Test {
 
 TEST_F(RecoveryLeaseTest, NeedsNoStoreWhileAMajorityResponds) {
   cluster_.CrashNode(2);
-  EXPECT_FALSE(GetLease(3).IsValid(0));
+  EXPECT_FALSE(MayServe(3, 0));
   RenewLease(3);
-  EXPECT_TRUE(GetLease(3).IsValid(0));
-  EXPECT_EQ(cluster_.GetStore().GetRequestCount(), 0);
+  EXPECT_TRUE(MayServe(3, 0));
+  // The first renewal has created the store's copy of the fences.
+  const auto request_count = cluster_.GetStore().GetRequestCount();
+  cluster_.RunFor(RecoveryLease::kDuration);
+  RenewLease(3);
+  EXPECT_TRUE(MayServe(3, 0));
+  EXPECT_EQ(cluster_.GetStore().GetRequestCount(), request_count);
+
+  cluster_.GetStore().SetAvailable(false);
+  RenewLease(0);
+  EXPECT_TRUE(MayServe(0, 0));
 }
 
 TEST_F(RecoveryLeaseTest, ExpiresDuringASuspensionOfTheMachine) {
   RenewLease(0);
-  ASSERT_TRUE(GetLease(0).IsValid(0));
+  ASSERT_TRUE(MayServe(0, 0));
   cluster_.GetComponents<Node>(0).loop.AddSuspension(RecoveryLease::kDuration);
-  EXPECT_FALSE(GetLease(0).IsValid(0));
+  EXPECT_FALSE(MayServe(0, 0));
 }
 
 TEST_F(RecoveryLeaseTest, CountsFromTheSendingOfTheRequest) {
   cluster_.GetNetwork().GetConditions().delay = {300ms, 300ms};
   const MonotonicTime send_time = cluster_.GetTime();
   RenewLease(3);
-  ASSERT_TRUE(GetLease(3).IsValid(0));
+  ASSERT_TRUE(MayServe(3, 0));
   cluster_.RunFor(send_time + RecoveryLease::kDuration - cluster_.GetTime());
-  EXPECT_FALSE(GetLease(3).IsValid(0));
+  EXPECT_FALSE(MayServe(3, 0));
 }
 
 TEST_F(RecoveryLeaseTest, RevocationReachesANodeThroughAVoterOrTheStore) {
-  for (const size_t node : {2, 3}) cluster_.IsolateNodeFromPeers(node);
-  for (const size_t node : {2, 3}) RenewLease(node);
+  RenewLease(0);
+  for (const size_t node : {2, 3}) {
+    cluster_.IsolateNodeFromPeers(node);
+    RenewLease(node);
+    ASSERT_TRUE(MayServe(node, 0));
+  }
   ASSERT_OK(RevokeLeases(0));
   cluster_.GetStore().SetReachable(cluster_.GetHostName(2), false);
   cluster_.RestoreLink(1, 2);
   for (const size_t node : {2, 3}) {
-    EXPECT_FALSE(GetLease(node).IsValid(0));
+    EXPECT_FALSE(MayServe(node, 0));
     RenewLease(node);
-    EXPECT_FALSE(GetLease(node).IsValid(0));
-    EXPECT_TRUE(GetLease(node).IsValid(1));
+    EXPECT_FALSE(MayServe(node, 0));
+    EXPECT_TRUE(MayServe(node, 1));
   }
 }
 
 TEST_F(RecoveryLeaseTest, IgnoresAStaleReadOfTheStore) {
+  RenewLease(0);
   cluster_.IsolateNodeFromPeers(3);
   cluster_.GetStore().SetStaleImage(cluster_.GetStore().GetImage());
   ASSERT_OK(RevokeLeases(0));
   RenewLease(3);
-  EXPECT_FALSE(GetLease(3).IsValid(0));
+  EXPECT_FALSE(MayServe(3, 0));
 }
 
-TEST_F(RecoveryLeaseTest, RestoresACountThatTheStoreHasLost) {
+TEST_F(RecoveryLeaseTest, RestoresAFenceThatTheStoreHasLost) {
   ASSERT_OK(RevokeLeases(0));
   cluster_.GetStore().RestoreImage({});
   RenewLease(1);
   cluster_.IsolateNodeFromPeers(3);
   RenewLease(3);
-  EXPECT_EQ(GetLease(3).GetRecoveryCount(), 1);
+  EXPECT_FALSE(MayServe(3, 0));
+  EXPECT_TRUE(MayServe(3, 1));
+}
+
+TEST_F(RecoveryLeaseTest, EmptiedStoreConfirmsNothing) {
+  cluster_.IsolateNodeFromPeers(2);
+  ASSERT_OK(RevokeLeases(0));
+  cluster_.GetStore().RestoreImage({});
+  // A failed renewal must not create the key for the next one.
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    RenewLease(2);
+    EXPECT_FALSE(GetLease(2).IsValid());
+    cluster_.RunFor(1s);
+  }
+}
+
+TEST_F(RecoveryLeaseTest, FenceSurvivesARestartOfAllVotersOnAnEmptiedStore) {
+  cluster_.CrashNode(2);
+  ASSERT_OK(RevokeLeases(0));
+  for (const size_t node : {0, 1}) cluster_.CrashNode(node);
+  cluster_.GetStore().RestoreImage({});
+  for (const size_t node : {1, 2}) cluster_.StartNode(node);
+  cluster_.RunFor(1s);
+  RenewLease(2);
+  EXPECT_FALSE(MayServe(2, 0));
+  EXPECT_TRUE(MayServe(2, 1));
+}
+
+TEST_F(RecoveryLeaseTest, RevocationCountsOnlyVotersThatSyncTheFence) {
+  cluster_.CrashNode(2);
+  cluster_.GetFileSystem(1).SetSyncFailing(true);
+  EXPECT_THAT(RevokeLeases(0), IsError(absl::StatusCode::kFailedPrecondition,
+                                       "the voters n1, n2"));
+  cluster_.GetFileSystem(1).SetSyncFailing(false);
+  EXPECT_OK(RevokeLeases(0));
 }
 
 }  // namespace

@@ -1,6 +1,9 @@
 // Forced recoveries beside log replicas that are cut off but still run.
 
+#include <gtest/gtest-spi.h>
+
 #include "base/logging.h"
+#include "cluster/cluster_keys.h"
 #include "log/recovery_lease.h"
 #include "node/maintained_collection.h"
 
@@ -54,6 +57,19 @@ class RecoveryFenceTest : public testing::TestWithParam<uint64_t> {
   absl::Status GetRow(size_t node) {
     return nodes_.Call(node, &Service::GetRows, kName, std::vector<RowId>{1})
         .status();
+  }
+
+  ReplicatedLog& GetLog(size_t node) {
+    auto& registry = nodes_.GetNode(node).GetRegistry();
+    return registry.GetCollections().begin()->second->GetLog();
+  }
+
+  void ExpectPairRefusesRequests() {
+    for (int attempt = 0; attempt < 3; ++attempt) {
+      nodes_.RunFor(3s);
+      EXPECT_FALSE(GetRow(replicas_[1]).ok());
+      EXPECT_FALSE(UpsertRow(replicas_[0]).ok());
+    }
   }
 
   MaintainedCollection collection_{{GetParam(), kNodeCount}};
@@ -134,6 +150,120 @@ TEST_P(RecoveryFenceTest, RecoveredLogServesDuringAnOutageOfTheStore) {
   nodes_.RunFor(3 * RecoveryLease::kDuration);
   EXPECT_OK(UpsertRow(3));
   EXPECT_OK(GetRow(4));
+}
+
+TEST_P(RecoveryFenceTest, FenceOutlastsTheDropOfItsCollection) {
+  CutOff({replicas_[0], replicas_[1]});
+  ASSERT_OK(Recover(3));
+  ASSERT_OK(nodes_.Call(3, &Service::DropCollection, kName));
+  nodes_.RunFor(10s);
+  // The pair reaches the voters, but its view still has the collection.
+  ReplicatedLog& log = GetLog(replicas_[0]);
+  const auto deadline = nodes_.GetContext(replicas_[0]).loop.GetTime() + 1min;
+  nodes_.HealPartitions();
+  EXPECT_FALSE(nodes_.RunTask(replicas_[0], log.GetReadIndex(deadline)).ok());
+}
+
+TEST_P(RecoveryFenceTest, EmptiedStoreRevivesNoRunningPair) {
+  CutOff({replicas_[0], replicas_[1]});
+  ASSERT_OK(Recover(3));
+  collection_.SetClientIndex(3);
+  collection_.DeleteRows(1, 1);
+  const std::vector<size_t> others = {replicas_[2], 3, 4};
+  for (const size_t node : others) nodes_.CrashNode(node);
+  nodes_.GetStore().RestoreImage({});
+  nodes_.HealPartitions();
+  ExpectPairRefusesRequests();
+
+  for (const size_t node : others) nodes_.StartNode(node);
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  collection_.SetClientIndex(replicas_[0]);
+  collection_.VerifyRows();
+}
+
+TEST_P(RecoveryFenceTest, OneRestartedVoterFencesThePairOnAnOutdatedStore) {
+  CutOff({replicas_[0], replicas_[1]});
+  const auto image = nodes_.GetStore().GetImage();
+  ASSERT_OK(Recover(3));
+  for (size_t node = 0; node < kNodeCount; ++node) nodes_.CrashNode(node);
+  // The first seed empties the store, and the others roll it back.
+  nodes_.GetStore().RestoreImage(GetParam() == 1 ? decltype(image)() : image);
+  nodes_.HealPartitions();
+  nodes_.StartNode(4);
+  nodes_.RunFor(1s);
+  for (const size_t node : {replicas_[0], replicas_[1]}) nodes_.StartNode(node);
+  ExpectPairRefusesRequests();
+}
+
+TEST_P(RecoveryFenceTest, ConsentRestartsALogWhoseNewHistoryIsLost) {
+  CutOff({replicas_[0], replicas_[1]});
+  ASSERT_OK(Recover(3));
+  for (const size_t node : {replicas_[2], size_t{3}, size_t{4}}) {
+    nodes_.CrashNode(node);
+  }
+  // Only the fence tells the pair of the recovery.
+  auto image = nodes_.GetStore().GetImage();
+  std::erase_if(image.entries, [](const auto& entry) {
+    return entry.first.starts_with(kLogRecordKeyPrefix);
+  });
+  nodes_.GetStore().RestoreImage(image);
+  nodes_.HealPartitions();
+  ExpectPairRefusesRequests();
+  ASSERT_OK(Recover(replicas_[0], /*are_nodes_stopped=*/true));
+  EXPECT_OK(UpsertRow(replicas_[1]));
+}
+
+TEST_P(RecoveryFenceTest, ConsentLetsAMinorityOfVotersServeOnAnEmptiedStore) {
+  for (const size_t node : {replicas_[2], size_t{3}, size_t{4}}) {
+    nodes_.CrashNode(node);
+  }
+  nodes_.RunFor(5s);
+  nodes_.GetStore().RestoreImage({});
+  nodes_.RunFor(RecoveryLease::kDuration);
+  EXPECT_FALSE(GetRow(replicas_[1]).ok());
+  ASSERT_OK(Recover(replicas_[0], /*are_nodes_stopped=*/true));
+  collection_.SetClientIndex(replicas_[1]);
+  collection_.VerifyRows();
+}
+
+TEST_P(RecoveryFenceTest, RowCountForgetsADiscardedDelete) {
+  // Every worker holds the segment.
+  ASSERT_OK(collection_.Call(&Service::UpdateCollection, kName,
+                             SettingsUpdate{.replication_factor = kNodeCount}));
+  ASSERT_OK(collection_.Compact());
+  nodes_.RunFor(10s);
+  CutOff({replicas_[2], 3});
+  ASSERT_OK(nodes_.Call(4, &Service::DeleteRows, kName,
+                        std::vector<RowId>{1, 2}, std::nullopt));
+  for (int i = 0; i < 10; ++i) {
+    ASSERT_OK(nodes_.Call(4, &Service::DescribeCollection, kName));
+  }
+  nodes_.PauseNode(4);
+  for (const size_t node : {replicas_[0], replicas_[1]}) nodes_.CrashNode(node);
+  nodes_.HealPartitions();
+  nodes_.RunFor(10s);
+  ASSERT_OK(Recover(3, /*are_nodes_stopped=*/true));
+  nodes_.ResumeNode(4);
+  nodes_.RunFor(15s);
+  collection_.SetClientIndex(4);
+  for (int i = 0; i < 10; ++i) collection_.VerifyRows();
+}
+
+// A store that was rolled back equals one that has seen no recovery.
+TEST_P(RecoveryFenceTest,
+       RolledBackStoreRevivesNoPairWhileTheOtherVotersAreDown) {
+  CutOff({replicas_[0], replicas_[1]});
+  const auto image = nodes_.GetStore().GetImage();
+  ASSERT_OK(Recover(3));
+  for (const size_t node : {replicas_[2], size_t{3}, size_t{4}}) {
+    nodes_.CrashNode(node);
+  }
+  nodes_.GetStore().RestoreImage(image);
+  nodes_.HealPartitions();
+  nodes_.RunFor(10s);
+  // Expected to fail; see journal/bug-fenced-replicas-serve-again.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(UpsertRow(replicas_[0]).ok()),
+                          "UpsertRow");
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "base/timer_queue.h"
+#include "rpc/lease_clock.h"
 
 namespace sivf {
 namespace {
@@ -27,6 +28,7 @@ struct AsioEventLoop::State {
   TimerQueue timers;
   MonotonicTime armed_time = MonotonicTime::max();
   std::mt19937_64 random_engine = CreateRandomEngine();
+  LeaseClock lease_clock;
   bool is_destroying = false;
   std::optional<boost::asio::io_context> io_context{std::in_place,
                                                     /*concurrency_hint=*/1};
@@ -69,8 +71,10 @@ MonotonicTime AsioEventLoop::GetTime() const {
 Duration AsioEventLoop::GetBootTime() const {
   timespec time{};
   SIVF_CHECK(clock_gettime(CLOCK_BOOTTIME, &time) == 0);
-  return std::chrono::seconds(time.tv_sec) +
-         std::chrono::nanoseconds(time.tv_nsec);
+  return state_->lease_clock.AdvanceTime(
+      std::chrono::seconds(time.tv_sec) +
+          std::chrono::nanoseconds(time.tv_nsec),
+      std::chrono::system_clock::now().time_since_epoch());
 }
 
 uint64_t AsioEventLoop::GenerateRandomBits() { return state_->random_engine(); }

@@ -13,6 +13,10 @@ DIRECTORY = Path(__file__).parent
 REPOSITORY = DIRECTORY.parents[1]
 # The rows whose expected failure is a C++ test, with its file and its name.
 CPP_TESTS = {
+    "A rollback of etcd can revive replaced log replicas": (
+        "src/node/recovery_fence_test.cc",
+        "RolledBackStoreRevivesNoPairWhileTheOtherVotersAreDown",
+    ),
     "A loss of etcd's data can hide a new collection": (
         "src/node/catalog_recovery_test.cc",
         "FormerMajorityDeniesNoCollectionAfterARollback",

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "log/replicated_log.h"
 #include "metadata/manifest.h"
 
 namespace sivf {
@@ -31,7 +32,11 @@ size_t CountMarkedRows(const LiveSegment& live) {
 bool RowCounter::DeadRows::CanExtendTo(const LiveSegment& live,
                                        LogIndex index) const {
   const proto::SegmentInfo& info = *live.info;
-  return snapshot_index <= index && marked_count == CountMarkedRows(live) &&
+  // A forced recovery may have discarded the changes that marked `rows`.
+  const bool is_same_history = snapshot_index / kForcedRecoveryIndexGap ==
+                               index / kForcedRecoveryIndexGap;
+  return is_same_history && snapshot_index <= index &&
+         marked_count == CountMarkedRows(live) &&
          base_index == info.base_index() &&
          bitmap_key == GetFileKey(info.delete_bitmap());
 }
