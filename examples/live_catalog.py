@@ -51,11 +51,12 @@ def switch_model(
     client: sivf.Client, alias: str, new_name: str, directory: Path
 ) -> NDArray[np.float32]:
     """Returns the matrix that maps an embedding of the old model to one of the new."""
-    old = client.get_collection(alias)
+    old = client.get_collection(client.get_alias(alias))
     new = client.create_collection(
         new_name, NEW_DIMENSION, metric="cosine", attributes=old.describe()["attributes"]
     )
-    # From here on the application writes to both collections, and the import undoes no write.
+    # From here on the application writes to both collections, by their own names. Had it started
+    # gradually, it would now delete all rows of the new one. The import undoes no later write.
     job_id = new.open_import()
     export_path = directory / "export.parquet"
     export_path.unlink(missing_ok=True)

@@ -2,16 +2,20 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import json
 import subprocess
+from collections.abc import Callable
+from typing import Any
 
 import pytest
 
 import sivf
 from sivf._dispatcher import ConnectError, Dispatcher, Response
 from sivf.aio import AsyncClient
-from support.client import MAX_TIMEOUT_MS, Client
-from support.cluster import BINARY, run_sivf
+from support.client import MAX_TIMEOUT_MS, Client, Collection
+from support.cluster import BINARY, Cluster, run_sivf
+from support.http_proxy import HttpProxy
 from support.metrics import scrape_metrics
 from support.ports import reserve_ports
 from support.waiting import wait_until
@@ -77,9 +81,45 @@ def test_clients_send_searches_to_the_discovered_coordinator(cluster_and_gateway
         assert list(items.search([0.0], k=1).ids) == [7]
 
 
+@dataclasses.dataclass(frozen=True)
+class AdvertisingClient(Client):
+    """Shows a cluster as a tunnel does, if `other_endpoint` has the address of its nodes."""
+
+    other_endpoint: str = ""
+
+    def send(self, method: str, path: str, body: Any = None) -> Any:
+        response = super().send(method, path, body)
+        if path != "/v1/cluster":
+            return response
+        cluster = response.body
+        cluster["nodes"] = [node | {"endpoint": self.other_endpoint} for node in cluster["nodes"]]
+        return dataclasses.replace(response, content=json.dumps(cluster).encode())
+
+
+def test_discovered_address_of_another_cluster_receives_no_write(
+    start_cluster: Callable[..., Cluster], collection: Collection
+) -> None:
+    remote_endpoint, other_endpoint = start_cluster().get_endpoints()[0], collection.client.endpoint
+    with contextlib.ExitStack() as stack:
+        remote, other = (
+            stack.enter_context(sivf.Client(endpoint)).create_collection(collection.name, 1)
+            for endpoint in (remote_endpoint, other_endpoint)
+        )
+        node = AdvertisingClient(remote_endpoint, other_endpoint=other_endpoint)
+        tunnel = stack.enter_context(HttpProxy(node))
+        client = stack.enter_context(sivf.Client(tunnel.endpoint, discover_coordinators=True))
+        client.get_collection(collection.name).upsert([7], [[1.0]])
+        assert (remote.count(), other.count()) == (1, 0)
+
+        arguments = ["bench", "--rows", 2000, "--endpoint", tunnel.endpoint]
+        result = run_sivf(*arguments, "--discover-coordinators", check=False)
+        assert "belongs to another cluster" in result.stderr
+
+
 def describe_node(endpoint: str, **fields: object) -> dict[str, object]:
     return {
         "endpoint": endpoint,
+        "directory_id": "1",
         "live": True,
         "state": "active",
         "roles": ["coordinator"],

@@ -90,6 +90,7 @@ class MockService : public Service {
   MOCK_METHOD(Task<absl::Status>, CancelJob, (std::string), (override));
   MOCK_METHOD(Result<JobDescription>, DescribeJob, (std::string, Duration),
               (override));
+  MOCK_METHOD(bool, HasMemberDirectory, (uint64_t), (override));
   MOCK_METHOD(absl::StatusOr<ClusterDescription>, DescribeCluster, (),
               (override));
   MOCK_METHOD(Result<std::vector<CollectionRecovery>>, RecoverCluster, (bool),

@@ -421,6 +421,7 @@ Task<absl::StatusOr<std::string>> CancelJob(AsioEventLoop& loop,
 
 std::string EncodeImportRequest(const ImportSettings& settings) {
   json::object request = {
+      {"rows_precede_job", true},
       {"require_unwritten", settings.requires_unwritten_collection},
       {"require_empty", settings.requires_empty_collection}};
   if (settings.idle_timeout != kMaxUploadTimeout) {

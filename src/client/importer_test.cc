@@ -61,7 +61,8 @@ class ImporterTest : public testing::Test {
     ExpectExistingCollection();
     EXPECT_CALL(service_,
                 StartConditionalImport(
-                    "c", ImportConditions{.idle_timeout_ms = 120'000}))
+                    "c", ImportConditions{.rows_precede_job = true,
+                                          .idle_timeout_ms = 120'000}))
         .WillOnce(Yield("j"));
   }
 
@@ -127,6 +128,7 @@ TEST_F(ImporterTest, CreatesCollectionAndSpreadsSegmentsOverEndpoints) {
       .WillOnce(Yield(collection_));
   EXPECT_CALL(service_, StartConditionalImport(
                             "c", ImportConditions{.requires_unwritten = true,
+                                                  .rows_precede_job = true,
                                                   .idle_timeout_ms = 120'000}))
       .WillOnce(Yield("j"));
   EXPECT_CALL(service_, AddImportPart(Field(&ImportPart::has_centroids, true)))

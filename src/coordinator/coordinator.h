@@ -84,6 +84,7 @@ class Coordinator final : public Service {
                                            std::string session_id) override;
   Result<std::vector<std::string>> ListCollections() override;
   absl::StatusOr<ClusterDescription> DescribeCluster() override;
+  bool HasMemberDirectory(uint64_t directory_id) override;
   absl::Status CheckReadiness() override;
   Task<absl::Status> CheckRestartSafety() override;
   CoordinatorMetrics GetMetrics() override;

@@ -49,6 +49,25 @@ void FailExclusiveImports(const proto::Job& published, LogIndex index,
   }
 }
 
+// Returns whether `job` only keeps the rank of `successor` for another attempt.
+bool IsRankHolder(const proto::Job& job, const proto::Job& successor) {
+  return job.job_id() == successor.rank_holder_id() &&
+         job.state() == proto::Job::UPLOADING;
+}
+
+// Requires that the job `successor_id` exists.
+absl::Status FinishRankHolder(LogIndex successor_id, LogIndex index,
+                              proto::Manifest& manifest) {
+  const proto::Job& successor = *FindJob(manifest, successor_id);
+  const proto::Job* holder = FindJob(manifest, successor.rank_holder_id());
+  if (holder == nullptr || !IsRankHolder(*holder, successor)) {
+    return absl::OkStatus();
+  }
+  proto::FinishJob finish;
+  finish.set_job_id(holder->job_id());
+  return FinishJob(finish, index, manifest);
+}
+
 // Returns the index in `record` of the file that `command` only gives new
 // holders, or nothing if `command` appends files.
 std::optional<int> FindMovedFile(const proto::ImportRecord& record,
@@ -89,6 +108,7 @@ std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
       reference != nullptr && !reference->restore_token().empty();
   std::vector<LogIndex> job_ids;
   for (const proto::Job& job : manifest.jobs()) {
+    if (reference != nullptr && IsRankHolder(job, *reference)) continue;
     if (job.has_import_record() && GetRank(job) < rank &&
         !(is_restore && HasRestoreRecord(manifest, job))) {
       job_ids.push_back(job.job_id());
@@ -147,6 +167,7 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
   }
   std::optional<proto::ImportRecord> record;
   LogIndex rank_index = 0;
+  LogIndex rank_holder_id = 0;
   const std::string& restore_token = command.job().restore_token();
   if (restore_token.empty()) {
     if (command.rank_job_id() != 0) {
@@ -156,7 +177,12 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
             "rank_job_id is not an unpublished import; repeat the import");
       }
       record = **source;
-      rank_index = GetRankIndex(*FindJob(manifest, command.rank_job_id()));
+      const proto::Job& earlier = *FindJob(manifest, command.rank_job_id());
+      rank_index = GetRankIndex(earlier);
+      if (command.job().rows_precede_job() &&
+          !HasRestoreRecord(manifest, earlier)) {
+        rank_holder_id = earlier.job_id();
+      }
     }
   } else {
     SIVF_ASSIGN_OR_RETURN(
@@ -173,6 +199,8 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
   job.set_replaces_no_rows(command.job().replaces_no_rows());
   job.set_restore_token(restore_token);
   job.set_rank_index(rank_index);
+  job.set_rank_holder_id(rank_holder_id);
+  job.set_rows_precede_job(command.job().rows_precede_job());
   if (command.starts_restoring()) {
     job.set_has_started_restoring(!manifest.is_restoring());
     manifest.set_is_restoring(true);
@@ -232,7 +260,7 @@ absl::Status RecordPublishedImport(const proto::CommitTransactions& command,
                  index, manifest);
     }
   }
-  return absl::OkStatus();
+  return FinishRankHolder(command.job_id(), index, manifest);
 }
 
 bool MayImportReplaceStoredRows(const proto::Job& job) {

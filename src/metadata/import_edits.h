@@ -30,7 +30,7 @@ absl::StatusOr<const proto::ImportRecord*> GetImportRecord(
     const proto::Manifest& manifest, LogIndex job_id);
 
 // Returns the IDs of the imports with a record that rank below `job_id`,
-// without those that its publication as a restore ends.
+// without those that its publication ends.
 std::vector<LogIndex> ListEarlierImports(const proto::Manifest& manifest,
                                          LogIndex job_id);
 

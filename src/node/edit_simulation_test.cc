@@ -208,7 +208,8 @@ class EditRun {
       const Colors colors = ChooseRows(20);
       const std::string job_id = co_await caller_.CallUntilSuccess<std::string>(
           [](Service& service, MonotonicTime) {
-            return service.StartImport(kName);
+            return service.StartConditionalImport(kName,
+                                                  {.rows_precede_job = true});
           });
       import_ = {job_id, colors, colors};
       co_return;

@@ -257,6 +257,10 @@ struct ImportConditions {
   // Unless empty, an unpublished import whose superseding writes also supersede
   // this one.
   std::string rank_job_id;
+  // The rows were read before this call; otherwise, before their part arrives.
+  // See metadata/import_replay.h. With `rank_job_id`, that job succeeds when
+  // this one is published, unless it is committed.
+  bool rows_precede_job = false;
   // The job fails after this long without a part, a renewal or its commit. 0
   // selects an hour.
   uint32_t idle_timeout_ms = 0;
@@ -529,6 +533,9 @@ class Service {
   virtual Result<std::vector<JobDescription>> ListJobs(std::string name) = 0;
 
   virtual absl::StatusOr<ClusterDescription> DescribeCluster() = 0;
+
+  // Returns whether this node knows a member with that data directory.
+  virtual bool HasMemberDirectory(uint64_t directory_id) = 0;
 
   // Makes every collection available again without the writes and segments that
   // only unreachable nodes have. For an operator who accepts that loss. Without

@@ -237,6 +237,7 @@ absl::StatusOr<ImportConditions> DecodeImportRequest(std::string_view body) {
        {"require_empty", MakeBoolDecoder(requires_empty)},
        {"restore_token", MakeTokenDecoder(conditions.restore_token)},
        {"rank_job_id", MakeTokenDecoder(conditions.rank_job_id)},
+       {"rows_precede_job", MakeBoolDecoder(conditions.rows_precede_job)},
        {"idle_timeout_ms",
         MakeIntegerDecoder(conditions.idle_timeout_ms, 1s / 1ms,
                            kMaxUploadTimeout / 1ms)}}));

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
 #include "api/http/service_calls.h"
 #include "base/quoted_text.h"
 #include "rpc/endpoint.h"
@@ -27,6 +28,7 @@ constexpr auto kFields =
         {"content-encoding", &JsonRequestHeaders::content_encoding},
         {"origin", &JsonRequestHeaders::origin},
         {"sec-fetch-site", &JsonRequestHeaders::fetch_site},
+        {"sivf-directory-id", &JsonRequestHeaders::directory_id},
     });
 
 // Returns false for a name that the owner of a public domain could point at
@@ -59,6 +61,23 @@ bool IsCrossOrigin(const JsonRequestHeaders& headers) {
          !iequals(headers.origin, FormatEndpoint(headers.host, true));
 }
 
+ServiceCall RestrictToCluster(uint64_t directory_id, ServiceCall call) {
+  constexpr int kMisdirectedRequest = 421;
+  return [directory_id, call = std::move(call)](
+             EventLoop& loop, Service& service,
+             ReplyCallback callback) mutable {
+    if (!service.HasMemberDirectory(directory_id)) {
+      ApiResponse response = MakeErrorResponse(absl::UnavailableError(
+          absl::StrFormat("Sivf-Directory-Id is %d, expected the directory_id "
+                          "of a node of this cluster",
+                          directory_id)));
+      response.status_code = kMisdirectedRequest;
+      call = MakeFixedCall(std::move(response));
+    }
+    call(loop, service, std::move(callback));
+  };
+}
+
 }  // namespace
 
 void JsonRequestHeaders::AddField(std::string_view name,
@@ -72,7 +91,8 @@ void JsonRequestHeaders::AddField(std::string_view name,
 
 size_t JsonRequestHeaders::GetByteCount() const {
   return method.size() + target.size() + host.size() + authorization.size() +
-         content_encoding.size() + origin.size() + fetch_site.size();
+         content_encoding.size() + origin.size() + fetch_site.size() +
+         directory_id.size();
 }
 
 absl::Status JsonRequestHeaders::CheckKey(const ApiKeys& keys) const {
@@ -106,7 +126,7 @@ ServiceCall DecodeJsonRequest(const JsonRequestHeaders& headers,
   if (const auto status = CheckRequestSite(headers, security); !status.ok()) {
     return MakeFixedCall(MakeErrorResponse(status));
   }
-  return RouteRequest(
+  ServiceCall call = RouteRequest(
       {.method =
            headers.method == "HEAD" ? "GET" : std::string_view(headers.method),
        .target = headers.target,
@@ -116,6 +136,14 @@ ServiceCall DecodeJsonRequest(const JsonRequestHeaders& headers,
        .content_encoding = headers.content_encoding,
        .certificates = security.certificates},
       security.keys);
+  if (headers.directory_id.empty()) return call;
+  uint64_t directory_id = 0;
+  if (!absl::SimpleAtoi(headers.directory_id, &directory_id)) {
+    return MakeFixedCall(MakeErrorResponse(absl::InvalidArgumentError(
+        absl::StrFormat("Sivf-Directory-Id is %s, expected a decimal number",
+                        QuoteText(headers.directory_id)))));
+  }
+  return RestrictToCluster(directory_id, std::move(call));
 }
 
 }  // namespace sivf

@@ -28,7 +28,8 @@ struct JsonRequestHeaders {
   std::string authorization;
   std::string content_encoding;
   std::string origin;
-  std::string fetch_site;  // Sec-Fetch-Site.
+  std::string fetch_site;    // Sec-Fetch-Site.
+  std::string directory_id;  // Sivf-Directory-Id.
 };
 
 // Returns PermissionDenied if a web page of another site may have sent the
@@ -36,8 +37,8 @@ struct JsonRequestHeaders {
 absl::Status CheckRequestSite(const JsonRequestHeaders& headers,
                               const ApiSecurity& security);
 
-// Returns the call for the request, like RouteRequest. `security` must outlive
-// the call.
+// Returns the call for the request, like RouteRequest. It replies with 421 if
+// `directory_id` is that of another cluster. `security` must outlive the call.
 ServiceCall DecodeJsonRequest(const JsonRequestHeaders& headers,
                               std::string_view body, MonotonicTime arrival_time,
                               const ApiSecurity& security);

@@ -252,6 +252,7 @@ json::object ConvertNode(const NodeDescription& node) {
           {"state", GetStateName(node.state)},
           {"endpoint", registration.http_endpoint()},
           {"rpc_address", registration.rpc_address()},
+          {"directory_id", std::to_string(registration.directory_id())},
           {"zone", registration.zone()},
           {"roles", std::move(roles)},
           {"live", node.is_live}};

@@ -374,6 +374,18 @@ Service::Result<std::vector<std::string>> Coordinator::ListCollections() {
   co_return names;
 }
 
+bool Coordinator::HasMemberDirectory(uint64_t directory_id) {
+  const std::shared_ptr<const ClusterView> view = directory_.GetView();
+  if (view == nullptr) return false;
+  const auto has_directory = [&](const auto& entry) {
+    return entry.second.registration.directory_id() == directory_id;
+  };
+  // It is this node's, unless several nodes advertise one load balancer.
+  const auto own = view->members.find(context_.node_id);
+  return (own != view->members.end() && has_directory(*own)) ||
+         std::ranges::any_of(view->members, has_directory);
+}
+
 absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
   const std::shared_ptr<const ClusterView> view = directory_.GetView();
   if (view == nullptr) return MakeNoViewError();

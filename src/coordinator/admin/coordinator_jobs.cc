@@ -12,6 +12,7 @@
 #include "coordinator/request_checks.h"
 #include "metadata/import_edits.h"
 #include "metadata/import_parts.h"
+#include "metadata/import_replay.h"
 #include "metadata/manifest.h"
 #include "metadata/restore_edits.h"
 #include "service/expired_job.h"
@@ -76,6 +77,20 @@ absl::Status MakeEarlierWritesError(const std::string& name,
             "undo them; restore under another name, or delete the collection"
           : "this import, which could undo them; create the collection first, "
             "or stop its writers until the import has started"));
+}
+
+// Yields the result of CheckEditsAreReplayable for the rows that were read
+// before this call.
+Task<absl::Status> CheckReplay(const NodeContext& context,
+                               Collection& collection, LogIndex job_id,
+                               MonotonicTime deadline) {
+  SIVF_CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
+                           co_await collection.GetFreshSnapshot(deadline));
+  const proto::Job* job = FindJob(*snapshot.manifest, job_id);
+  if (job == nullptr || snapshot.edits.IsEmpty()) co_return absl::OkStatus();
+  co_return co_await RunOn(context.loop, context.disk_executor, [&] {
+    return CheckEditsAreReplayable(*job, snapshot.edits);
+  });
 }
 
 // Also describes the rows in `info`. If a row exceeds kMaxAttributeRecordBytes
@@ -154,6 +169,7 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
   submit.set_starts_restoring(!conditions.restore_token.empty() &&
                               conditions.may_start_restoring);
   submit.mutable_job()->set_replaces_no_rows(conditions.requires_unwritten);
+  submit.mutable_job()->set_rows_precede_job(conditions.rows_precede_job);
   std::optional<CollectionId> rank_collection_id;
   if (!conditions.rank_job_id.empty()) {
     SIVF_CO_ASSIGN_OR_RETURN(
@@ -215,6 +231,11 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
                           description->row_count));
     }
   }
+  if (status.ok() && conditions.restore_token.empty() &&
+      rank_index != job.job_id) {
+    status =
+        co_await CheckReplay(context_, *job.collection, job.job_id, deadline);
+  }
   if (status.ok()) co_return job_id;
   // Unlike a cancellation, this code undoes the job's start of `is_restoring`.
   proto::Command refusal;
@@ -232,8 +253,14 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   const MonotonicTime deadline = context_.loop.GetTime() + kMaxSearchTimeout;
   SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
                            co_await ResolveJob(part.job_id, deadline));
-  // The part may have an attribute that was just declared on another node.
-  if (!part.rows.attribute_records.empty()) {
+  const proto::Job* stored =
+      FindJob(*job.collection->GetLatestSnapshot().manifest, job.job_id);
+  if (!part.has_centroids && stored != nullptr && !stored->rows_precede_job() &&
+      stored->restore_token().empty()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await CheckReplay(context_, *job.collection, job.job_id, deadline));
+  } else if (!part.rows.attribute_records.empty()) {
+    // The part may have an attribute that was just declared on another node.
     SIVF_CO_RETURN_IF_ERROR(
         (co_await job.collection->GetFreshSnapshot(deadline)).status());
   }
@@ -290,7 +317,21 @@ Task<absl::Status> Coordinator::CommitImport(std::string job_id,
   encoded.set_list_count(options.list_count);
   encoded.set_segment_rows(options.segment_rows);
   encoded.set_trained_row_count(options.trained_row_count);
-  co_return (co_await job.collection->Propose(command, deadline)).status();
+  SIVF_CO_RETURN_IF_ERROR(
+      (co_await job.collection->Propose(command, deadline)).status());
+  // The log ignores a repeated commit.
+  const proto::Job* stored =
+      FindJob(*job.collection->GetLatestSnapshot().manifest, job.job_id);
+  if (stored == nullptr) co_return absl::OkStatus();
+  const proto::ImportOptions& first = stored->import_options();
+  if (first.part_count() == options.part_count &&
+      first.centroid_part_count() == options.centroid_part_count) {
+    co_return absl::OkStatus();
+  }
+  co_return absl::AlreadyExistsError(absl::StrFormat(
+      "the job was committed with part_count %d and centroid_part_count %d; "
+      "give each input its own job",
+      first.part_count(), first.centroid_part_count()));
 }
 
 Task<absl::Status> Coordinator::RenewJob(std::string job_id) {

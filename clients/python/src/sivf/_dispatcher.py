@@ -53,6 +53,8 @@ MAX_BACKOFF_S = 2.0
 DISCOVERY_INTERVAL_S = 60.0
 DISCOVERY_RETRY_INTERVAL_S = 5.0
 DISCOVERY_TIMEOUT_S = 2.0
+# A node answers 421 unless this header names the data directory of a node of its cluster.
+DIRECTORY_ID_HEADER = "Sivf-Directory-Id"
 # Ends the server's messages about an expired session or one of a dropped collection.
 INVALID_SESSION_SUFFIX = "open a new session"
 # Besides 5xx, a response with one of these is retried if its body is not one of sivf.
@@ -131,6 +133,8 @@ class Dispatcher:
         self._exclusion_end_times = defaultdict[str, float](float)
         self._given_endpoints = self.endpoints
         self._coordinators: set[str] = set()
+        # Of each endpoint that was ever discovered, since a request may still be using it.
+        self._directory_ids: dict[str, str] = {}
         self._discovery_time = 0.0 if discover_coordinators else math.inf
         # The end of the latest successful attempt that outlasted its timeout by making progress.
         self._slow_success_time = -math.inf
@@ -163,7 +167,8 @@ class Dispatcher:
             if is_obsolete():
                 return None
             start_time = time.monotonic() + delay_s
-            outcome = yield Attempt(delay_s, method, endpoint, path, headers, body, timeout_s)
+            node_headers = self._add_directory_id(headers, endpoint)
+            outcome = yield Attempt(delay_s, method, endpoint, path, node_headers, body, timeout_s)
             if isinstance(outcome, Postponed):
                 deadline = deadline and self._extend_deadline(deadline, errors)
                 if deadline is not None and start_time < deadline <= time.monotonic():
@@ -206,24 +211,30 @@ class Dispatcher:
         """Makes one attempt. The given endpoints remain as a fallback."""
         self._discovery_time = time.monotonic() + DISCOVERY_RETRY_INTERVAL_S
         endpoint = self._select_endpoint({})
-        attempt = Attempt(
-            0.0, "GET", endpoint, "/v1/cluster", self._headers, None, DISCOVERY_TIMEOUT_S
-        )
+        headers = self._add_directory_id(self._headers, endpoint)
+        attempt = Attempt(0.0, "GET", endpoint, "/v1/cluster", headers, None, DISCOVERY_TIMEOUT_S)
         while isinstance(outcome := (yield attempt), Postponed):
             pass
         cluster = _decode_outcome(endpoint, outcome)
         if isinstance(cluster, SivfError):
             self._exclusion_end_times[endpoint] = time.monotonic() + MIN_EXCLUSION_S
             return
-        coordinators = [
-            node["endpoint"]
+        coordinators = {
+            node["endpoint"]: node["directory_id"]
             for node in cluster["nodes"]
             if node["live"] and node["state"] == "active" and "coordinator" in node["roles"]
             if self._may_use_endpoint(node["endpoint"])
-        ]
+        }
+        self._directory_ids |= coordinators
         self._coordinators = set(coordinators)
         self.endpoints = list(dict.fromkeys([*self._given_endpoints, *coordinators]))
         self._discovery_time = time.monotonic() + DISCOVERY_INTERVAL_S
+
+    def _add_directory_id(self, headers: dict[str, str], endpoint: str) -> dict[str, str]:
+        """A node's advertised address may belong to another cluster in the client's network."""
+        if endpoint in self._given_endpoints:
+            return headers
+        return {**headers, DIRECTORY_ID_HEADER: self._directory_ids[endpoint]}
 
     def _may_use_endpoint(self, endpoint: str) -> bool:
         """A discovered endpoint must protect the requests as well as a given one does."""

@@ -19,7 +19,13 @@ from sivf._encoding import encode_fields, encode_import_part, encode_json
 from sivf._operations import wait_for_job
 from sivf._validation import check_attributes, check_vectors, convert_path, make_collection_path
 from sivf.client import Client
-from sivf.errors import InvalidArgumentError, NotFoundError, SivfError
+from sivf.errors import (
+    AlreadyExistsError,
+    InvalidArgumentError,
+    NotFoundError,
+    SivfError,
+    decode_error,
+)
 from sivf.importer.dataset import Dataset
 from sivf.importer.file_errors import report_file_errors
 from sivf.importer.stored_rows import find_unequal_row
@@ -57,7 +63,7 @@ class ImportOptions:
     state_file: Path | None = None
     report_progress: Callable[[Progress], None] = lambda progress: None
     # A result of `Collection.open_import`. The import then begins with that call, so it undoes no
-    # write since. The job stays open if the files are refused before the upload.
+    # write since. That job receives no rows, and stays open until an import with it is published.
     job_id: str | None = None
 
     def __post_init__(self) -> None:
@@ -115,6 +121,13 @@ def _read_schema(client: Client, collection_name: str) -> dict[str, AttributeTyp
         return {}
 
 
+def _has_rows(client: Client, collection_name: str) -> bool:
+    try:
+        return client.get_collection(collection_name).describe()["row_count"] > 0
+    except NotFoundError:
+        return False
+
+
 class _ReservedJob:
     """Creates the job of an import, whose creation fixes the rank of its rows."""
 
@@ -141,6 +154,9 @@ class _ReservedJob:
         job_id, self._job_id = self._job_id, None
         return job_id
 
+    def renew_rank_holder(self) -> None:
+        """Keeps the job whose rank `take` passes on from expiring, if there is one."""
+
     def close(self) -> None:
         """Cancels a reserved job. If that fails, the job expires."""
         job_id, self._job_id = self._job_id, None
@@ -149,14 +165,19 @@ class _ReservedJob:
                 self._call("DELETE", f"/v1/jobs/{job_id}")
 
     def _create_job(self, **conditions: bool | str) -> str:
-        return str(self._call("POST", self._path, encode_json(conditions))["job_id"])
+        body = encode_json({**conditions, "rows_precede_job": True})
+        return str(self._call("POST", self._path, body)["job_id"])
 
     def _call(self, method: str, path: str, body: bytes | None = None) -> Any:
         return self._transport.run(self._transport.dispatcher.call(method, path, body))
 
 
 class _SuppliedJob(_ReservedJob):
-    """An import job that the caller has opened. A new one could not replace its rank."""
+    """An import job that the caller opened before it made the files, and which only holds a rank.
+
+    Each upload has its own job with that rank, so no two inputs share one, and a failed or outdated
+    upload can start again.
+    """
 
     def __init__(self, client: Client, name: str, job_id: str) -> None:
         super().__init__(client, name)
@@ -164,6 +185,7 @@ class _SuppliedJob(_ReservedJob):
             raise InvalidArgumentError(f"--job is {job_id!r}, expected the ID of an import job")
         self._collection = client.get_collection(name)
         self._supplied_id = job_id
+        self._renewal_time = time.monotonic()
 
     def reserve(self) -> None:
         job = self._call("GET", f"/v1/jobs/{self._supplied_id}")
@@ -184,7 +206,13 @@ class _SuppliedJob(_ReservedJob):
                 f"--job has the state {state}, expected uploading; open a new job, and then export"
                 " the source again"
             )
-        return self._supplied_id
+        return self._create_job(rank_job_id=self._supplied_id)
+
+    def renew_rank_holder(self) -> None:
+        if time.monotonic() - self._renewal_time >= JOB_RENEWAL_INTERVAL_S:
+            self._renewal_time = time.monotonic()
+            with contextlib.suppress(SivfError):  # The upload's own job does not depend on it.
+                self._call("POST", f"/v1/jobs/{self._supplied_id}/renew")
 
 
 class _Importer:
@@ -214,9 +242,16 @@ class _Importer:
         if state is not None and state.input_digest == digest and self._is_published(state):
             self._delete_state()
             return
-        is_resumed = state is not None and self._resume_job(state, digest)
+        job_state = None if state is None else self._get_job_state(state)
+        has_lost_job = state is not None and job_state in ("failed", None)
+        is_resumed = (
+            state is not None and not has_lost_job and self._resume_job(state, job_state, digest)
+        )
         if state is None or not is_resumed:
-            state = self._start_job(digest)
+            is_repeated = state is not None and has_lost_job and state.input_digest == digest
+            # A supplied job still has the rank of the first run.
+            has_lost_rank = is_repeated and self._options.job_id is None
+            state = self._restart_job(digest) if has_lost_rank else self._start_job(digest)
             state.status_digest = self._compute_status_digest()
         self._part_rows = state.part_rows = state.part_rows or self._part_rows
         try:
@@ -242,6 +277,10 @@ class _Importer:
 
     def _call(self, method: str, path: str, body: bytes | None = None, **options: Any) -> Any:
         return self._transport.run(self._transport.dispatcher.call(method, path, body, **options))
+
+    def _report_progress(self, progress: Progress) -> None:
+        self._job.renew_rank_holder()
+        self._options.report_progress(progress)
 
     def _compute_input_digest(self) -> str:
         """Covers what determines the parts. A file is represented by its size and its mtime."""
@@ -273,11 +312,8 @@ class _Importer:
                 f"{path} is not the state of an import; delete it, or choose another --state-file"
             ) from None
 
-    def _resume_job(self, state: _State, digest: str) -> bool:
+    def _resume_job(self, state: _State, job_state: str | None, digest: str) -> bool:
         """Returns whether the job of `state` continues. Cancels an outdated one."""
-        job_state = self._get_job_state(state)
-        if job_state in ("failed", None):
-            return False
         has_current_parts = state.status_digest == self._compute_status_digest()
         if state.input_digest == digest and (has_current_parts or job_state != "uploading"):
             return True
@@ -294,12 +330,15 @@ class _Importer:
         # A collection forgets its oldest finished jobs.
         if job_state != "succeeded" and not (job_state is None and state.may_be_committed):
             return False
+        # The purpose of a supplied job is that the writes since its creation win.
+        if job_state == "succeeded" and self._options.job_id is not None:
+            return True
         try:
             row_id = find_unequal_row(
                 self._client.get_collection(self._name),
                 self._dataset,
                 self._options.allow_repeated_ids,
-                lambda row_count: self._options.report_progress(Progress("checking", row_count)),
+                lambda row_count: self._report_progress(Progress("checking", row_count)),
             )
         except NotFoundError:
             return False
@@ -316,6 +355,18 @@ class _Importer:
             return str(self._call("GET", f"/v1/jobs/{state.job_id}")["state"])
         except NotFoundError:
             return None
+
+    def _restart_job(self, digest: str) -> _State:
+        """Replaces a job whose record of writes is lost, if the collection has no write to undo."""
+        self._job.close()  # `take` then requires an unwritten collection.
+        with contextlib.suppress(AlreadyExistsError):
+            if not _has_rows(self._client, self._name):
+                return self._start_job(digest)
+        raise InvalidArgumentError(
+            "the job of an earlier run has failed or expired, and a new one would undo the writes"
+            " to its rows since that run began; export the files again, or delete"
+            f" {self._options.state_file} to import all their rows"
+        )
 
     def _start_job(self, digest: str) -> _State:
         dataset, options = self._dataset, self._options
@@ -344,8 +395,7 @@ class _Importer:
         try:
             self._check_rows(info["metric"], info["attributes"], state.job_id)
         except BaseException:
-            if options.job_id is None:
-                self._cancel_job(state)
+            self._cancel_job(state)
             raise
         return state
 
@@ -391,7 +441,7 @@ class _Importer:
             if checks_ids:
                 ids[row_count : row_count + len(rows.ids)] = rows.ids
             row_count += len(rows.ids)
-            self._options.report_progress(Progress("checking", row_count))
+            self._report_progress(Progress("checking", row_count))
             if job_id is not None and time.monotonic() - renewal_time >= JOB_RENEWAL_INTERVAL_S:
                 renewal_time = time.monotonic()
                 self._call("POST", f"/v1/jobs/{job_id}/renew")
@@ -405,14 +455,14 @@ class _Importer:
             )
 
     def _upload_parts(self, state: _State) -> None:
-        self._options.report_progress(Progress("uploading", state.uploaded_row_count))
+        self._report_progress(Progress("uploading", state.uploaded_row_count))
         executor = ThreadPoolExecutor(CONCURRENT_UPLOAD_COUNT)
         try:
             for upload in self._submit_uploads(executor, state):
                 state.uploaded_row_count += upload.result()
                 state.uploaded_part_count += 1
                 self._save_state(state)
-                self._options.report_progress(Progress("uploading", state.uploaded_row_count))
+                self._report_progress(Progress("uploading", state.uploaded_row_count))
         finally:
             executor.shutdown(wait=False)
 
@@ -446,7 +496,7 @@ class _Importer:
 
     def _wait_for_job(self, state: _State) -> None:
         def report_step(step: str) -> None:
-            self._options.report_progress(Progress("building", 0, step))
+            self._report_progress(Progress("building", 0, step))
 
         report_step("")
         self._transport.run(wait_for_job(self._transport.dispatcher, state.job_id, report_step))
@@ -455,8 +505,11 @@ class _Importer:
         """Returns a sentence about the outcome. A job may publish before its cancellation."""
         with contextlib.suppress(SivfError):
             self._call("DELETE", f"/v1/jobs/{state.job_id}")
-            is_published = self._get_job_state(state) == "succeeded"
-            self._delete_state()
+            job = self._call("GET", f"/v1/jobs/{state.job_id}")
+            # The error of such a job advises a repetition, which must know of this run.
+            if not (job["state"] == "failed" and decode_error(job["error"]).retryable):
+                self._delete_state()
+            is_published = job["state"] == "succeeded"
             return "All rows were imported." if is_published else "No row was imported."
         return f"The job could not be cancelled; see its outcome at /v1/jobs/{state.job_id}."
 

@@ -1,0 +1,12 @@
+# Repeating an import whose job had failed undid deletes
+
+**Found by** reading, in a model-run test of the connectors. The test below reproduced it.
+
+**Symptom.** `sivf-import` printed "Repeat the import to resume it". If its job had failed or expired, the repetition silently ranked anew, and restored the rows that were deleted since the first run.
+
+**Cause.** The record of writes ends with its job, and the importer treated a state file with such a job as absent.
+
+**Fix.** The repetition starts again only if the collection has no row and has never been written, or if `--job` still holds the rank. Otherwise it is refused until the state file is deleted.
+That file now also remains after a retryable failure of the job. A second job that keeps the record for every import would double the records, and fail at the same limits.
+
+**Test.** `test_repetition_after_a_failed_job_does_not_undo_a_delete` in `tests/python_client/test_model_switch.py`.
