@@ -42,6 +42,39 @@ TEST(BoundedParsingTest, LimitsElementsWithinSubmessages) {
   EXPECT_THAT(ParseCopy(request), IsInvalid("Row.vector exceeds"));
 }
 
+TEST(BoundedParsingTest, ParsesRowsOneByOneAndLimitsTheValuesOfEach) {
+  constexpr ParsingLimits kLimits = {.max_element_count = 3,
+                                     .max_message_count = 6,
+                                     .max_value_count = 3,
+                                     .deferred_field_name = "rows"};
+  v1::StreamRequest request;
+  request.set_request_id(5);
+  request.mutable_upsert()->set_collection("items");
+  v1::Row row;
+  for (const uint64_t id : {1, 2, 3}) {
+    row.set_id(id);
+    (*row.mutable_attributes())["tags"].mutable_keywords()->add_values("a");
+    *request.mutable_upsert()->add_rows() = row;
+  }
+  v1::StreamRequest parsed;
+  ASSERT_OK(ParseBoundedMessage(request.SerializeAsString(), kLimits, parsed));
+  EXPECT_EQ(parsed.request_id(), 5);
+  EXPECT_EQ(parsed.upsert().collection(), "items");
+  EXPECT_TRUE(parsed.upsert().rows().empty());
+  int row_count = 0;
+  EXPECT_OK(VisitDeferredElements(parsed.upsert(), row, [&] {
+    EXPECT_EQ(row.id(), ++row_count);
+    EXPECT_EQ(row.attributes().at("tags").keywords().values_size(), row_count);
+    return absl::OkStatus();
+  }));
+  EXPECT_EQ(row_count, 3);
+
+  (*row.mutable_attributes())["sizes"].mutable_integers()->add_values(1);
+  *request.mutable_upsert()->mutable_rows(2) = row;
+  EXPECT_THAT(ParseBoundedMessage(request.SerializeAsString(), kLimits, parsed),
+              IsInvalid("limit of 3 elements in all lists together"));
+}
+
 TEST(BoundedParsingTest, LimitsTheCountAndDepthOfSubmessages) {
   v1::Filter filter;
   v1::Filter* leaf = &filter;

@@ -8,6 +8,7 @@
 #include "api/request_validation.h"
 #include "attributes/patch.h"
 #include "base/quoted_text.h"
+#include "grpc/bounded_parsing.h"
 #include "metadata/manifest.h"
 #include "metadata/transaction_edits.h"
 
@@ -317,14 +318,14 @@ absl::StatusOr<WriteRequest> DecodeMessage(const v1::UpsertRequest& message) {
   SIVF_ASSIGN_OR_RETURN(WriteRequest request, DecodeIdentity(message));
   request.vectors.field_name = "rows[#].vector";
   std::vector<std::string>& records = request.vectors.attribute_records;
-  for (const v1::Row& row : message.rows()) {
+  v1::Row row;
+  SIVF_RETURN_IF_ERROR(VisitDeferredElements(message, row, [&] {
     request.ids.push_back(row.id());
     AppendVector(row.vector(), request.vectors);
-    if (row.attributes().empty()) continue;
+    if (row.attributes().empty()) return absl::OkStatus();
     records.resize(request.ids.size());
-    SIVF_RETURN_IF_ERROR(
-        AppendAttributes(row, records.size() - 1, records.back()));
-  }
+    return AppendAttributes(row, records.size() - 1, records.back());
+  }));
   return request;
 }
 
@@ -344,19 +345,20 @@ absl::StatusOr<WriteRequest> DecodeMessage(const v1::UpdateRequest& message) {
   SIVF_ASSIGN_OR_RETURN(WriteRequest request, DecodeIdentity(message));
   const bool has_attributes =
       !message.attributes().empty() || !message.removed_attributes().empty();
-  if (message.has_filter() ? !message.rows().empty() : has_attributes) {
+  EditRequest& edit = request.edit.emplace();
+  v1::RowUpdate row;
+  SIVF_RETURN_IF_ERROR(VisitDeferredElements(message, row, [&] {
+    edit.ids.push_back(row.id());
+    return AppendPatch(row, edit.ids.size() - 1, edit.patches);
+  }));
+  if (message.has_filter() ? !edit.ids.empty() : has_attributes) {
     return absl::InvalidArgumentError(
         "the request has another combination of fields, expected either rows, "
         "or filter with attributes and removed_attributes");
   }
-  EditRequest& edit = request.edit.emplace();
   SIVF_ASSIGN_OR_RETURN(edit.filter, DecodeFilter(message));
   if (message.has_filter()) {
     SIVF_RETURN_IF_ERROR(AppendPatch(message, std::nullopt, edit.patches));
-  }
-  for (const v1::RowUpdate& row : message.rows()) {
-    SIVF_RETURN_IF_ERROR(AppendPatch(row, edit.ids.size(), edit.patches));
-    edit.ids.push_back(row.id());
   }
   return request;
 }

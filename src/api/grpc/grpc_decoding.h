@@ -13,6 +13,7 @@ namespace sivf {
 absl::StatusOr<proto::CollectionSettings> DecodeMessage(
     const v1::CollectionSettings& message);
 
+// These take `rows` from the deferred elements; see grpc/bounded_parsing.h.
 absl::StatusOr<WriteRequest> DecodeMessage(const v1::UpsertRequest& message);
 absl::StatusOr<WriteRequest> DecodeMessage(const v1::DeleteRequest& message);
 absl::StatusOr<WriteRequest> DecodeMessage(const v1::UpdateRequest& message);

@@ -1,5 +1,7 @@
 #include "api/grpc/grpc_encoding.h"
 
+#include <google/protobuf/unknown_field_set.h>
+
 #include <span>
 #include <variant>
 
@@ -40,17 +42,28 @@ void EncodeAttributes(std::string_view record, AttributeMap& attributes) {
   }
 }
 
+// Moves `element` to the end of the repeated field `field_number`, as bytes. As
+// a message, an attribute or an array element takes up to 30 times as much.
+void MoveSerializedElement(google::protobuf::Message& element, int field_number,
+                           google::protobuf::Message& message) {
+  SIVF_CHECK(element.SerializeToString(message.GetReflection()
+                                           ->MutableUnknownFields(&message)
+                                           ->AddLengthDelimited(field_number)));
+  element.Clear();
+}
+
 // Omits the vectors of `rows` that have no values.
-void EncodeRows(const RowBatch& rows,
-                google::protobuf::RepeatedPtrField<v1::Row>& messages) {
+template <typename Message>
+void EncodeRows(const RowBatch& rows, Message& message) {
+  v1::Row row;
   for (size_t i = 0; i < rows.ids.size(); ++i) {
-    v1::Row& row = *messages.Add();
     row.set_id(rows.ids[i]);
     if (!rows.values.empty()) {
       CopyElements(rows.GetVectors().GetRow(i), row.mutable_vector());
     }
     EncodeAttributes(GetAttributeRecord(rows.attribute_records, i),
                      *row.mutable_attributes());
+    MoveSerializedElement(row, Message::kRowsFieldNumber, message);
   }
 }
 
@@ -87,8 +100,11 @@ void EncodeResult(const SearchResult& result, Duration server_time,
     message.add_ids(hit.id);
     message.add_distances(hit.distance);
   }
+  v1::Attributes attributes;
   for (const std::string& record : result.attribute_records) {
-    EncodeAttributes(record, *message.add_attributes()->mutable_values());
+    EncodeAttributes(record, *attributes.mutable_values());
+    MoveSerializedElement(attributes,
+                          v1::SearchResponse::kAttributesFieldNumber, message);
   }
   message.set_partial(!result.missing_segment_ids.empty());
   CopyElements(result.missing_segment_ids,
@@ -152,7 +168,7 @@ void EncodeMessage(LogIndex snapshot_version, v1::WriteResponse& message) {
 }
 
 void EncodeMessage(const RowBatch& rows, v1::GetResponse& message) {
-  EncodeRows(rows, *message.mutable_rows());
+  EncodeRows(rows, message);
 }
 
 void EncodeMessage(const RowCount& count, v1::CountResponse& message) {
@@ -161,7 +177,7 @@ void EncodeMessage(const RowCount& count, v1::CountResponse& message) {
 }
 
 void EncodeMessage(const ScanPage& page, v1::ScanResponse& message) {
-  EncodeRows(page.rows, *message.mutable_rows());
+  EncodeRows(page.rows, message);
   if (page.next_after_id.has_value()) {
     message.set_next_after_id(*page.next_after_id);
   }

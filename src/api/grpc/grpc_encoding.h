@@ -1,5 +1,5 @@
 // Converts the results of Service to gRPC responses. Each function fills an
-// empty `message`.
+// empty `message`, whose rows and attributes are then only serializable.
 
 #pragma once
 

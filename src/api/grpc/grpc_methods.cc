@@ -23,11 +23,13 @@ namespace {
 
 using BoundGrpcCall = absl::StatusOr<GrpcServiceCall>;
 
-// The element limit is also that of a request's rows and IDs. An attribute
-// consists of a map entry and a Value.
+// The element limit is also that of a request's rows and IDs. The totals are
+// far above those of a valid row or filter, which get more specific errors.
 constexpr ParsingLimits kParsingLimits = {
     .max_element_count = kMaxRowsPerRequest,
-    .max_message_count = kMaxRowsPerRequest * 2 * (1 + kMaxAttributeCount)};
+    .max_message_count = 16 * kMaxRowsPerRequest,
+    .max_value_count = 16 * kMaxRowsPerRequest,
+    .deferred_field_name = "rows"};
 static_assert(kMaxFilterValueCount <= kMaxRowsPerRequest &&
               kMaxDimension <= kMaxRowsPerRequest);
 
