@@ -63,6 +63,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Forming batches in the client](client-bursts.md): why the client groups requests.
 - [Admission control](admission-control.md): refusing work that would be late.
 - [One rule for the memory of tails](memory-budget.md): when upserts are refused.
+- [The memory of updates](memory-of-updates.md): patches instead of records, and what counts against the budget.
 - [The rules of admission and memory](admission-rules.md): the limits and constants.
 - [The coordinator role](coordinator-role.md): discovery of the nodes that take searches.
 
@@ -497,6 +498,9 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 
 ### Drains and maintenance
 
+[calibration-retains-history](bug-calibration-retains-history.md),
+[hung-data-file-stalls-folds](bug-hung-data-file-stalls-folds.md),
+[urgent-fold-exceeds-disk](bug-urgent-fold-exceeds-disk.md),
 [applied-request-refused-after-drain](bug-applied-request-refused-after-drain.md),
 [commit-on-departed-holders](bug-commit-on-departed-holders.md),
 [cut-link-to-controller-stops-jobs](bug-cut-link-to-controller-stops-jobs.md),
@@ -523,8 +527,10 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [batch-with-attributes-refuses-searches](bug-batch-with-attributes-refuses-searches.md),
 [cheap-filter-is-refused](bug-cheap-filter-is-refused.md),
 [console-shows-earlier-search](bug-console-shows-earlier-search.md),
+[grpc-arrays-exceed-memory](bug-grpc-arrays-exceed-memory.md),
 [identical-rows-stall-searches](bug-identical-rows-stall-searches.md),
 [large-upsert-needs-segments](bug-large-upsert-needs-segments.md),
+[overlays-block-query-threads](bug-overlays-block-query-threads.md),
 [overwrites-exceed-memory-budget](bug-overwrites-exceed-memory-budget.md),
 [probes-refused-at-connection-limit](bug-probes-refused-at-connection-limit.md),
 [refused-channel-stays-refused](bug-refused-channel-stays-refused.md),
@@ -536,7 +542,8 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [tail-reads-lack-admission](bug-tail-reads-lack-admission.md),
 [tails-refuse-or-exceed-budget](bug-tails-refuse-or-exceed-budget.md),
 [untrained-tails-exceed-budget](bug-untrained-tails-exceed-budget.md),
-[untrained-tails-refuse-upserts](bug-untrained-tails-refuse-upserts.md)
+[untrained-tails-refuse-upserts](bug-untrained-tails-refuse-upserts.md),
+[updates-exceed-memory-budget](bug-updates-exceed-memory-budget.md)
 
 ### Other
 

@@ -95,4 +95,6 @@ With one writer the states are known, so its check needs no clock. It failed, as
   That needs a second set of bitmaps, because a row that a delete by filter has matched must still replace the stored row, and several passes, because an overlay keeps every version.
 - A retry of an applied write returns its own log index, since a session stores only ranges of sequence numbers. For a write by filter, that is later than the index at which the rows matched.
 - A fold rewrites the attributes of every segment with an update, at least once per 16 MB of updates. At billions of rows with uniform updates, that is too often.
-- A worker keeps a segment's original columns beside the folded ones and their encoding, until a merge. Overlays are outside the memory budget: an update by filter takes about 80 bytes plus a record per match until its fold.
+- A worker keeps a segment's original columns beside the folded ones and their encoding, until a merge.
+
+Versions and overlays have since stopped copying records; see [the memory of updates](memory-of-updates.md).

@@ -20,4 +20,4 @@ fail over, and repair follows after the usual delay. The node counts timer inter
 A large import can make every disk slow. Failing its tasks would then repeat them forever, so a stall counts only while fewer
 than half of the nodes report one.
 
-A disk whose syncs take under 5 s, or fail promptly, is not replaced.
+A disk whose syncs take under 5 s, or fail promptly, is not replaced. The calls on data files have since been [timed too](bug-hung-data-file-stalls-folds.md).

@@ -28,6 +28,9 @@ constexpr Duration kFullDiskGracePeriod = 10s;
 // A failure after this time without one starts another grace period.
 constexpr Duration kDiskFailureExpiry = 60s;
 
+// An urgent fold that fails for lack of space shrinks by this factor.
+constexpr size_t kFailedFoldDivisor = 4;
+
 // An import's writes are spilled at this fraction of `max_change_count`.
 constexpr uint64_t kSpillDivisor = 16;
 
@@ -45,6 +48,7 @@ std::vector<LogIndex> FindBlockingTransactions(const Snapshot& snapshot) {
   }
   for (const proto::Transaction& transaction :
        snapshot.manifest->transactions()) {
+    if (transaction.publishes_no_rows()) continue;
     LogIndex index = transaction.transaction_id();
     for (const SegmentId id : transaction.segment_ids()) {
       index =
@@ -148,10 +152,31 @@ Task<absl::Status> ChangeFolder::FoldNextSegments(Term& term) {
   if (std::ranges::none_of(inputs, is_overdue)) {
     co_return co_await RunRoutineFold(term, GetSegmentIds(inputs));
   }
+  co_return co_await RunUrgentFold(term, GetSegmentIds(inputs));
+}
+
+Task<absl::Status> ChangeFolder::RunUrgentFold(
+    Term& term, std::vector<SegmentId> segment_ids) {
+  std::ranges::sort(segment_ids);
+  const bool is_partial = segment_ids.size() > max_urgent_segment_count_;
+  if (is_partial) {
+    // Round robin, so that a segment that fails blocks no other.
+    std::ranges::rotate(
+        segment_ids, std::ranges::upper_bound(segment_ids, last_segment_id_));
+    segment_ids.resize(max_urgent_segment_count_);
+    last_segment_id_ = segment_ids.back();
+  }
+  const size_t segment_count = segment_ids.size();
   term.GetTransactions().has_urgent_fold = true;
   const absl::Status status =
-      co_await FoldChanges(term, GetSegmentIds(inputs), /*is_urgent=*/true);
+      co_await FoldChanges(term, std::move(segment_ids), /*is_urgent=*/true);
   term.GetTransactions().has_urgent_fold = false;
+  if (absl::IsResourceExhausted(status)) {
+    max_urgent_segment_count_ =
+        std::max<size_t>(segment_count / kFailedFoldDivisor, 1);
+  } else if (status.ok()) {
+    max_urgent_segment_count_ = is_partial ? segment_count + 1 : SIZE_MAX;
+  }
   co_return status;
 }
 
@@ -169,7 +194,7 @@ Task<absl::Status> ChangeFolder::operator()(Term& term) {
           co_await EndBlockingTransaction(term, transaction_id));
     }
   }
-  if (disk_failures_.has_value()) {
+  if (disk_failures_.has_value() || max_urgent_segment_count_ != SIZE_MAX) {
     // The locks of a failed fold would hide its segments from the round robin.
     SIVF_CO_RETURN_IF_ERROR(co_await AbortOrphanedTransactions(term));
   }

@@ -31,8 +31,14 @@ class ChangeFolder {
   Task<absl::Status> RunRoutineFold(Term& term,
                                     std::vector<SegmentId> segment_ids);
 
+  // Folds as many of `segment_ids` as the disks have had space for. A bitmap
+  // file can have all attributes, and its predecessor stays until the commit.
+  Task<absl::Status> RunUrgentFold(Term& term,
+                                   std::vector<SegmentId> segment_ids);
+
   std::optional<DiskFailures> disk_failures_;
-  // The latest input of FoldWithoutFullHolders.
+  size_t max_urgent_segment_count_ = SIZE_MAX;
+  // The latest input of a fold that has omitted segments.
   SegmentId last_segment_id_ = 0;
   // Since when some transaction has kept a nearly full history from shrinking.
   std::optional<MonotonicTime> blocked_time_;

@@ -158,6 +158,7 @@ HistoryRetention::HistoryRetention(
   segment_index = totals.min_base_index;
   segment_edit_index = totals.min_edit_index;
   for (const proto::Transaction& transaction : manifest->transactions()) {
+    if (transaction.publishes_no_rows()) continue;
     segment_index = std::min(segment_index, transaction.transaction_id());
     segment_edit_index =
         std::min(segment_edit_index, transaction.transaction_id());

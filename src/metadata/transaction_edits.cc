@@ -18,7 +18,7 @@ namespace {
 
 // What the transactions of one commit have locked.
 struct Locks {
-  std::set<LogIndex> transaction_ids;
+  std::set<LogIndex> base_indexes;
   std::set<SegmentId> segment_ids;
   LogIndex tail_transaction_id = 0;
 };
@@ -32,13 +32,13 @@ absl::StatusOr<Locks> ReleaseLocks(const proto::CommitTransactions& command,
       return absl::AbortedError(
           absl::StrFormat("transaction %d is not open", id));
     }
-    locks.transaction_ids.insert(id);
+    if (!transaction->publishes_no_rows()) locks.base_indexes.insert(id);
     locks.segment_ids.insert(transaction->segment_ids().begin(),
                              transaction->segment_ids().end());
     if (transaction->locks_tail()) locks.tail_transaction_id = id;
     EndTransaction(id, manifest);
   }
-  if (locks.transaction_ids.empty()) {
+  if (command.transaction_ids().empty()) {
     return absl::InvalidArgumentError("transaction_ids is empty");
   }
   if ((command.flush_tail() || !command.hidden_tail_ids().empty()) &&
@@ -55,9 +55,10 @@ absl::Status CheckLocked(const Locks& locks, SegmentId segment_id) {
 }
 
 absl::Status CheckBaseIndex(const Locks& locks, LogIndex base_index) {
-  if (locks.transaction_ids.contains(base_index)) return absl::OkStatus();
+  if (locks.base_indexes.contains(base_index)) return absl::OkStatus();
   return absl::InvalidArgumentError(absl::StrFormat(
-      "base_index is %d, expected one of transaction_ids", base_index));
+      "base_index is %d, expected one of transaction_ids that publishes rows",
+      base_index));
 }
 
 absl::Status CheckHolders(const proto::SegmentInfo& segment,
@@ -229,6 +230,9 @@ absl::Status BeginTransaction(const proto::BeginTransaction& command,
   transaction.mutable_segment_ids()->Add(segment_ids.begin(),
                                          segment_ids.end());
   transaction.set_locks_tail(command.lock_tail());
+  transaction.set_publishes_no_rows(command.publishes_no_rows() &&
+                                    segment_ids.empty() &&
+                                    !command.lock_tail());
   return absl::OkStatus();
 }
 

@@ -20,12 +20,14 @@ struct TrainingState;
 struct CollectionContext : std::enable_shared_from_this<CollectionContext> {
   CollectionContext(const NodeContext& node, Rpc peer_rpc,
                     const ClusterDirectory& directory, Semaphore disk_slots,
+                    std::shared_ptr<DiskCallTracker> call_tracker,
                     std::shared_ptr<Collection> opened_collection)
       : node(node),
         peer_rpc(peer_rpc),
         directory(directory),
         collection(std::move(opened_collection)),
-        store(node, std::move(disk_slots), collection->GetId()),
+        store(node, std::move(disk_slots), collection->GetId(),
+              std::move(call_tracker)),
         transfer(node, peer_rpc, directory, collection->GetId(), store),
         cache(store, transfer),
         overlays(node.loop, node.query_executor) {}

@@ -174,7 +174,8 @@ class WorkerImpl final : public Worker {
 
   void OpenCollection(const std::shared_ptr<Collection>& collection) {
     const auto context = std::make_shared<CollectionContext>(
-        node_, peer_rpc_, directory_, disk_slots_, collection);
+        node_, peer_rpc_, directory_, disk_slots_,
+        disk_monitor_.GetCallTracker(), collection);
     context->max_training_sample_bytes = options_.max_training_sample_bytes;
     const auto reconciler = std::make_shared<Reconciler>(context);
     collections_[collection->GetId()] = {context, reconciler,

@@ -46,6 +46,28 @@ def test_node_with_a_hung_disk_is_named_and_replaced(start_cluster, tmp_path, mo
     wait_until(lambda: client.send("GET", "/readyz").status == 200, f"{hung_id} is ready")
 
 
+def test_writes_by_filter_continue_beside_hung_data_files(
+    start_cluster, tmp_path, monkeypatch
+) -> None:
+    preload_library("hanging_sync", tmp_path, monkeypatch)
+    monkeypatch.setenv("SIVF_HANGING_SYNC_DIRECTORY", str(tmp_path))
+    cluster = start_cluster()
+    collection = cluster.get_collection("items")
+    collection.create(1, attributes={"price": "integer"})
+    collection.upsert(range(100), generate_vectors(100, 1, 1))
+    collection.post("compact")
+    hung_id = collection.describe()["segments"][0]["node_ids"][0]
+    collection = cluster.get_collection("items", "n1" if hung_id == "n0" else "n0")
+    (tmp_path / str(cluster.get_pid(hung_id))).write_text("100000 /files/")
+
+    # The edit history holds 16 of these.
+    for price in range(40):
+        collection.post("update", filter={"and": []}, attributes={"price": price})
+    assert collection.post("count", filter={"field": "price", "eq": 39})["row_count"] == 100
+    assert b"has not returned" in cluster.get_client(hung_id).send("GET", "/readyz").content
+    cluster.kill(hung_id)
+
+
 def test_nodes_stay_ready_while_all_disks_are_slow(start_cluster, tmp_path, monkeypatch):
     preload_library("hanging_sync", tmp_path, monkeypatch)
     monkeypatch.setenv("SIVF_HANGING_SYNC_DIRECTORY", str(tmp_path))

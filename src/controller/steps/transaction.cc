@@ -25,6 +25,9 @@ Task<TransactionResult> BeginTransaction(Term& term, LogIndex job_id,
   if (job_id == 0 && table.is_preempting) {
     co_return absl::AbortedError("a job is acquiring its locks");
   }
+  // Rows come only from locked inputs. An import locks what its rows replace.
+  locks.set_publishes_no_rows(locks.segment_ids().empty() &&
+                              !locks.lock_tail() && !locks.lock_all_segments());
   proto::Command command;
   *command.mutable_begin_transaction() = std::move(locks);
   ++table.pending_begin_count;

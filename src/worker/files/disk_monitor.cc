@@ -54,7 +54,7 @@ DiskMonitor::DiskMonitor(const NodeContext& node,
 absl::Status DiskMonitor::CheckReadiness() const {
   const bool is_tolerated =
       is_stall_shared_ && probe_interval_count_ <= kHangIntervalCount;
-  return is_stalled_ && !is_tolerated ? MakeStallError() : absl::OkStatus();
+  return IsStalled() && !is_tolerated ? MakeStallError() : absl::OkStatus();
 }
 
 Task<> DiskMonitor::ProbeRepeatedly() {
@@ -89,6 +89,16 @@ Task<> DiskMonitor::ProbeRepeatedly() {
   }
 }
 
+void DiskMonitor::CheckCalls() {
+  const bool was_overdue = overdue_path_.has_value();
+  overdue_path_ = call_tracker_->CountSecond();
+  if (overdue_path_.has_value() && !was_overdue) {
+    LogError("%s", GetMessage(MakeStallError()));
+  } else if (was_overdue && !IsStalled()) {
+    LogInfo("the disk is no longer stalled");
+  }
+}
+
 void DiskMonitor::HandleProbeResult(const absl::Status& status) {
   is_probing_ = false;
   if (!status.ok()) on_failure_();
@@ -105,6 +115,11 @@ void DiskMonitor::HandleProbeResult(const absl::Status& status) {
 }
 
 absl::Status DiskMonitor::MakeStallError() const {
+  if (overdue_path_.has_value()) {
+    return absl::UnavailableError(
+        absl::StrFormat("the disk is stalled: a call on %s has not returned",
+                        overdue_path_->string()));
+  }
   if (failure_count_ > 0) {
     return absl::UnavailableError(
         absl::StrFormat("the disk is stalled: %s", GetMessage(last_error_)));
@@ -121,7 +136,8 @@ Task<> DiskMonitor::CompareWithOtherNodes() {
   while (true) {
     co_await SleepFor(loop, kProbeInterval);
     const std::shared_ptr<const ClusterView> view = directory_.GetView();
-    if (!is_stalled_ || view == nullptr) {
+    CheckCalls();
+    if (!IsStalled() || view == nullptr) {
       is_stall_shared_ = false;
       continue;
     }

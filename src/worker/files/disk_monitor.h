@@ -1,16 +1,19 @@
 #pragma once
 
 #include <functional>
+#include <memory>
+#include <optional>
 
 #include "base/task.h"
 #include "cluster/cluster_directory.h"
 #include "cluster/node_context.h"
+#include "worker/files/disk_call_tracker.h"
 
 namespace sivf {
 
 // Detects a disk that hangs, fails or is very slow, by syncing one byte each
-// second. The duration of a segment's sync would not tell a slow disk from a
-// large file. Use it on the event loop. See journal/stalled-disks.md.
+// second and by the calls on data files that never return. Use it on the event
+// loop. See journal/stalled-disks.md.
 class DiskMonitor {
  public:
   // Calls `on_failure` after each sync that fails.
@@ -18,9 +21,14 @@ class DiskMonitor {
               std::function<void()> on_failure);
 
   // Returns true from when a sync has taken several seconds, or syncs have
-  // failed for as long, until one succeeds faster. A full disk is no stall:
-  // moving its files would fill the other disks.
-  bool IsStalled() const { return is_stalled_; }
+  // failed for as long, until one succeeds faster, and while a tracked call is
+  // overdue. A full disk is no stall: moving its files would fill the other
+  // disks.
+  bool IsStalled() const { return is_stalled_ || overdue_path_.has_value(); }
+
+  const std::shared_ptr<DiskCallTracker>& GetCallTracker() const {
+    return call_tracker_;
+  }
 
   // Returns Unavailable during a stall, unless half of the nodes are stalled
   // and this one's sync has taken under a minute. An import can slow all disks,
@@ -29,16 +37,21 @@ class DiskMonitor {
 
  private:
   Task<> ProbeRepeatedly();
+  void CheckCalls();
 
   void HandleProbeResult(const absl::Status& status);
   absl::Status MakeStallError() const;
 
-  // Updates `is_stall_shared_` from a sample of the nodes while stalled.
+  // Calls CheckCalls each second, and updates `is_stall_shared_` from a sample
+  // of the nodes while stalled.
   Task<> CompareWithOtherNodes();
 
   const NodeContext& node_;
   const ClusterDirectory& directory_;
   const std::function<void()> on_failure_;
+  const std::shared_ptr<DiskCallTracker> call_tracker_ =
+      std::make_shared<DiskCallTracker>();
+  std::optional<Path> overdue_path_;
   absl::Status last_error_;
   int failure_count_ = 0;  // Of consecutive probes.
   bool is_probing_ = false;

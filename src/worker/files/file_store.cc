@@ -36,11 +36,13 @@ absl::Status CheckFileChecksum(const proto::FileReference& file,
 }
 
 FileStore::FileStore(const NodeContext& node, Semaphore disk_slots,
-                     CollectionId collection_id)
+                     CollectionId collection_id,
+                     std::shared_ptr<DiskCallTracker> call_tracker)
     : node_(node),
       directory_(GetFileDirectory(node.data_directory, collection_id)),
       history_path_(GetHistoryRecordPath(node.data_directory, collection_id)),
       disk_slots_(std::move(disk_slots)),
+      call_tracker_(std::move(call_tracker)),
       sync_mutex_(node.loop, 1) {}
 
 FileKey FileStore::GenerateKey(proto::FileReference::Kind kind,
@@ -59,8 +61,9 @@ std::optional<FileStore::FileLock> FileStore::TryLockFile(FileKey key) {
 absl::StatusOr<std::unique_ptr<File>> FileStore::OpenFile(
     const proto::FileReference& file, FileSystem::OpenMode mode) const {
   const Path path = GetPath(GetFileKey(file));
-  SIVF_ASSIGN_OR_RETURN(std::unique_ptr<File> opened,
-                        node_.file_system.OpenFile(path, mode));
+  SIVF_ASSIGN_OR_RETURN(
+      std::unique_ptr<File> opened,
+      OpenTrackedFile(node_.file_system, path, mode, call_tracker_));
   SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count, opened->GetByteCount());
   if (byte_count != file.byte_count()) {
     return absl::DataLossError(
@@ -141,8 +144,10 @@ Task<absl::Status> FileStore::SyncDirectory() {
   }
   has_sync_failed_ = true;
   for (const Path& directory : directories) {
-    SIVF_CO_RETURN_IF_ERROR(co_await RunOnDisk(
-        [&] { return node_.file_system.SyncDirectory(directory); }));
+    SIVF_CO_RETURN_IF_ERROR(co_await RunOnDisk([&] {
+      const DiskCallTracker::Call call(*call_tracker_, directory);
+      return node_.file_system.SyncDirectory(directory);
+    }));
   }
   has_sync_failed_ = false;
   synced_rename_count_ = covered_count;
@@ -328,10 +333,14 @@ void FileStore::DropIdleMutexes() {
 absl::StatusOr<std::unique_ptr<File>> FileStore::CreateTemporaryFile(
     FileKey key) const {
   const Path path = GetTemporaryPath(key);
-  auto file = node_.file_system.OpenFile(path, FileSystem::OpenMode::kCreate);
+  const auto open_file = [&] {
+    return OpenTrackedFile(node_.file_system, path,
+                           FileSystem::OpenMode::kCreate, call_tracker_);
+  };
+  auto file = open_file();
   if (!absl::IsNotFound(file.status())) return file;
   SIVF_RETURN_IF_ERROR(node_.file_system.CreateDirectories(directory_));
-  return node_.file_system.OpenFile(path, FileSystem::OpenMode::kCreate);
+  return open_file();
 }
 
 absl::Status FileStore::CheckVersion(FileKey key, FileVersion expected) const {
@@ -360,6 +369,7 @@ Task<absl::StatusOr<FileVersion>> FileStore::WriteAndRename(
     if (!key.HasIntermediateRows()) {
       SIVF_RETURN_IF_ERROR(file->Sync());
     }
+    const DiskCallTracker::Call call(*call_tracker_, GetPath(key));
     SIVF_RETURN_IF_ERROR(
         node_.file_system.RenameFile(GetTemporaryPath(key), GetPath(key)));
     return file->GetVersion();

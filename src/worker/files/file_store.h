@@ -13,6 +13,7 @@
 #include "base/async.h"
 #include "cluster/node_context.h"
 #include "worker/concurrency.h"
+#include "worker/files/disk_call_tracker.h"
 #include "worker/files/file_key.h"
 
 namespace sivf {
@@ -55,7 +56,9 @@ class FileStore {
 
   // Each call on the disk executor holds a unit of `disk_slots`.
   FileStore(const NodeContext& node, Semaphore disk_slots,
-            CollectionId collection_id);
+            CollectionId collection_id,
+            std::shared_ptr<DiskCallTracker> call_tracker =
+                std::make_shared<DiskCallTracker>());
 
   // Calls the blocking `function` on the disk executor.
   template <typename Function>
@@ -167,6 +170,7 @@ class FileStore {
   const Path directory_;
   const Path history_path_;
   Semaphore disk_slots_;
+  const std::shared_ptr<DiskCallTracker> call_tracker_;
   std::map<FileKey, Semaphore> file_mutexes_;
   std::map<FileKey, TrackedFile> tracked_files_;
   Semaphore sync_mutex_;

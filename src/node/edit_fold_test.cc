@@ -1,0 +1,131 @@
+// What must not keep the edit history from being trimmed, in a simulation.
+
+#include <string>
+#include <vector>
+
+#include "attributes/test_support.h"
+#include "base/logging.h"
+#include "base/test_support.h"
+#include "metadata/state_limits.h"
+#include "node/simulated_nodes.h"
+
+namespace sivf {
+namespace {
+
+class EditFoldTest : public testing::Test {
+ protected:
+  static constexpr size_t kNodeCount = 3;
+  static constexpr size_t kDimension = 4;
+
+  EditFoldTest() {
+    SIVF_CHECK(nodes_.WaitUntilReady());
+    SetMinimumSeverity(Severity::kError);
+  }
+
+  void CreateCollection(int64_t row_count, size_t title_bytes) {
+    proto::CollectionSettings settings;
+    settings.set_dimension(kDimension);
+    settings.set_segment_rows(100);
+    *settings.mutable_attributes() = MakeSchema(
+        {{"price", "integer"}, {"seller", "integer"}, {"title", "keyword"}});
+    ASSERT_OK(nodes_.Call(0, &Service::CreateCollection, "items", settings));
+    RowBatch rows{.dimension = kDimension};
+    std::vector<float> vector(kDimension);
+    for (int64_t id = 0; id < row_count; ++id) {
+      for (float& value : vector) {
+        value = nodes_.GetContext(0).loop.GenerateRandomBits() % 1000;
+      }
+      const std::string title =
+          std::to_string(id) + std::string(title_bytes, 't');
+      rows.AppendRow(id, vector,
+                     MakeRecord({{"seller", id % 1000}, {"title", title}}));
+    }
+    ASSERT_OK(nodes_.UpsertRows(0, "items", rows));
+  }
+
+  // Deletes the seller's rows if `patches` is empty.
+  absl::Status EditSeller(int64_t seller, std::vector<std::string> patches) {
+    return nodes_
+        .Call(0, &Service::EditRows, "items",
+              EditRequest{.filter = MakeComparison("seller",
+                                                   FilterOperator::kEq, seller),
+                          .patches = std::move(patches)},
+              std::nullopt)
+        .status();
+  }
+
+  const proto::Manifest& GetManifest() {
+    const auto& collections = nodes_.GetNode(0).GetRegistry().GetCollections();
+    return *collections.begin()->second->GetLatestSnapshot().manifest;
+  }
+
+  // Returns the transaction of a running calibration, or 0.
+  LogIndex FindCalibration() {
+    for (const proto::Transaction& transaction : GetManifest().transactions()) {
+      if (!transaction.locks_tail() && transaction.segment_ids().empty()) {
+        return transaction.transaction_id();
+      }
+    }
+    return 0;
+  }
+
+  SimulatedNodes nodes_{/*seed=*/1, kNodeCount};
+};
+
+TEST_F(EditFoldTest, CalibrationRefusesNoWriteByFilter) {
+  CreateCollection(/*row_count=*/3000, /*title_bytes=*/0);
+  nodes_.GetExecutorDelays().query = {100ms, 100ms};
+  const auto job_id = nodes_.Call(0, &Service::StartCompaction, "items", false);
+  // The trials follow the summaries of the lists.
+  ASSERT_TRUE(nodes_.RunUntil(
+      [&] {
+        return !GetManifest().calibration().list_summaries().empty() &&
+               FindCalibration() != 0;
+      },
+      1min));
+  const LogIndex calibration_id = FindCalibration();
+  for (uint64_t i = 0; i < kMaxFilterWeight / 2; ++i) {
+    ASSERT_OK(EditSeller(i, {MakeRecord({{"price", int64_t{1}}})}));
+    nodes_.RunFor(500ms);
+  }
+  EXPECT_EQ(FindCalibration(), calibration_id);
+  EXPECT_OK(nodes_.WaitForJob(0, job_id));
+}
+
+TEST_F(EditFoldTest, DeletesByFilterProceedWhileOnlySomeBitmapsFit) {
+  constexpr int64_t kRowCount = 2000;
+  constexpr size_t kTitleBytes = 500;
+  CreateCollection(kRowCount, kTitleBytes);
+  ASSERT_OK(nodes_.Compact(0, "items"));
+  // Afterwards, every bitmap file has the attributes of its segment.
+  ASSERT_OK(
+      nodes_.Call(0, &Service::EditRows, "items",
+                  EditRequest{.filter = FilterExpression{proto::Filter::AND},
+                              .patches = {MakeRecord({{"price", int64_t{1}}})}},
+                  std::nullopt));
+  nodes_.RunFor(30s);
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    uint64_t byte_count = 0;
+    for (const auto& [path, bytes] : nodes_.GetFileSystem(node).SaveImage()) {
+      byte_count += bytes.value_or("").size();
+    }
+    nodes_.GetFileSystem(node).SetCapacity(byte_count +
+                                           (kRowCount * kTitleBytes / 2));
+  }
+  const int64_t delete_count = 2 * kMaxFilterWeight;
+  for (int64_t seller = 0; seller < delete_count; ++seller) {
+    absl::Status status = EditSeller(seller, {});
+    for (int i = 0; i < 120 && absl::IsResourceExhausted(status); ++i) {
+      nodes_.RunFor(1s);
+      status = EditSeller(seller, {});
+    }
+    ASSERT_OK(status) << "seller " << seller;
+  }
+  ASSERT_OK_AND_ASSIGN(
+      const RowCount count,
+      nodes_.Call(0, &Service::CountRows, "items", std::nullopt));
+  EXPECT_EQ(count.row_count, kRowCount - (2 * delete_count));
+}
+
+}  // namespace
+}  // namespace sivf
