@@ -85,6 +85,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Import straight into the serving layout](direct-import.md): parts, runs and shards.
 - [Publishing an import](import-publication.md): an atomic upsert of billions of IDs.
 - [The rank of an import](import-rank.md): later writes win over an import.
+- [Switching models](model-switch.md): when writes by filter can be replayed on imported rows.
 - [The CPU time of `sivf import`](import-speed.md): where an import's time went.
 - [Backup](backup.md): pinning a snapshot for hours.
 - [A backup as one stream](backup-stream.md): chained checksums for pipes.
@@ -250,6 +251,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [python-slow-uplink](bug-python-slow-uplink.md),
 [python-time-loses-leading-zero](bug-python-time-loses-leading-zero.md),
 [python-upserts-slow-uplink](bug-python-upserts-slow-uplink.md),
+[discovery-reaches-another-cluster](bug-discovery-reaches-another-cluster.md),
 [python-write-during-pandas-import](bug-python-write-during-pandas-import.md),
 [released-client-keeps-forgotten-session](bug-released-client-keeps-forgotten-session.md),
 [reused-pid-write-session](bug-reused-pid-write-session.md),
@@ -305,6 +307,9 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [import-stale-range-index](bug-import-stale-range-index.md),
 [import-stores-period-as-ordinal](bug-import-stores-period-as-ordinal.md),
 [import-times-and-units-become-keywords](bug-import-times-and-units-become-keywords.md),
+[imports-share-a-job](bug-imports-share-a-job.md),
+[model-switch-loses-writes](bug-model-switch-loses-writes.md),
+[repeated-import-undoes-deletes](bug-repeated-import-undoes-deletes.md),
 [import-table-partitions](bug-import-table-partitions.md),
 [import-text-types](bug-import-text-types.md),
 [import-transposed-shards](bug-import-transposed-shards.md),
