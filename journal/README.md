@@ -467,6 +467,8 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 
 ### Readiness
 
+[ready-while-another-node-is-down](bug-ready-while-another-node-is-down.md),
+[readiness-names-collections](bug-readiness-names-collections.md),
 [concurrent-creations-fail-readiness](bug-concurrent-creations-fail-readiness.md),
 [creation-fails-readiness](bug-creation-fails-readiness.md),
 [exclusions-make-all-nodes-unready](bug-exclusions-make-all-nodes-unready.md),

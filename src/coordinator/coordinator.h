@@ -12,6 +12,7 @@
 #include "cluster/cluster_directory.h"
 #include "coordinator/admin/address_check.h"
 #include "coordinator/admin/part_staging.h"
+#include "coordinator/admission/large_search_queue.h"
 #include "coordinator/admission/tail_budget.h"
 #include "coordinator/admission/tail_pass_queue.h"
 #include "coordinator/fanout/fanout_driver.h"
@@ -55,7 +56,8 @@ struct CoordinatorOptions {
 
 // Implements the public API on any node. Holds no state that another node
 // lacks. The methods are defined by topic, in
-// coordinator_{collections,incarnations,aliases,rows,jobs,backups,operations}.cc.
+// coordinator_{collections,incarnations,aliases,rows,jobs,backups,operations}.cc
+// and coordinator_readiness.cc.
 class Coordinator final : public Service {
  public:
   // Returns OK if the node has loaded its files of the collection.
@@ -64,7 +66,7 @@ class Coordinator final : public Service {
   Coordinator(const NodeContext& context, ClusterDirectory& directory,
               CollectionRegistry& registry, ModelSource& models,
               SnapshotRowSource& snapshot_rows, CheckFiles check_files,
-              CoordinatorOptions options);
+              CheckFiles check_parts, CoordinatorOptions options);
 
   Result<CollectionDescription> CreateCollection(
       std::string name, proto::CollectionSettings settings) override;
@@ -300,11 +302,20 @@ class Coordinator final : public Service {
   // All nodes do that at once, so it must not fail their readiness.
   bool IsBeingCreated(const Collection& collection) const;
 
-  // Yields the result of a CheckEtcdAndLogs that concurrent callers share. That
-  // bounds the connections to etcd, since CheckRestartSafety needs no API key.
-  Task<absl::Status> JoinEtcdCheck();
-  Task<absl::Status> CheckEtcdAndLogs();
+  // Yields the result of a CheckCluster that concurrent callers share. That
+  // bounds the calls to etcd and the nodes, since CheckRestartSafety needs no
+  // API key.
+  Task<absl::Status> JoinClusterCheck();
+  Task<absl::Status> CheckCluster();
   Task<absl::Status> CheckEtcd();
+
+  // Returns OK if this node's logs, segments and import files are usable, as
+  // far as it knows. The second first catches up with each log.
+  absl::Status CheckLocalCopies();
+  Task<absl::Status> ConfirmLocalCopies();
+  // Answers the CheckCluster of other nodes with ConfirmLocalCopies.
+  void ServeCopyChecks();
+  Task<absl::StatusOr<proto::Ping>> AnswerCopyCheck();
 
   Task<> MonitorDiskSpace();
 
@@ -313,6 +324,7 @@ class Coordinator final : public Service {
   CollectionRegistry& registry_;
   SnapshotRowSource& snapshot_rows_;
   const CheckFiles check_files_;
+  const CheckFiles check_parts_;  // A condition of CheckRestartSafety.
   const std::function<absl::Status()> check_local_etcd_;
   const std::function<Task<absl::Status>()> check_etcd_members_;
   AddressCheck address_check_{context_, directory_};
@@ -324,6 +336,8 @@ class Coordinator final : public Service {
   TailBudget tail_budget_;
   PartLogger part_logger_{context_.loop};
   TailPassQueue tail_passes_{context_.loop, context_.query_executor};
+  // Apart from searches, whose measured speed they would distort.
+  LargeSearchQueue filtered_reads_;
   CoordinatorMetrics metrics_;
   FanoutDriver fanout_;
   TailFanout tail_fanout_;
@@ -334,10 +348,10 @@ class Coordinator final : public Service {
   SelectingSearcher selecting_searcher_{
       search_context_, batcher_, recall_sampler_, tail_passes_, get_budget_};
   bool is_measuring_recall_ = false;
-  bool is_checking_etcd_ = false;
-  uint64_t etcd_check_count_ = 0;  // The finished calls of CheckEtcdAndLogs.
-  absl::Status etcd_status_;       // The result of the last one.
-  Notifier etcd_checked_{context_.loop};
+  bool is_checking_cluster_ = false;
+  uint64_t cluster_check_count_ = 0;  // The finished calls of CheckCluster.
+  absl::Status cluster_status_;       // The result of the last one.
+  Notifier cluster_checked_{context_.loop};
   std::set<std::string> renewed_backup_ids_;
   std::optional<uint64_t> available_disk_bytes_;
 };

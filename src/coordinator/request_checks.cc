@@ -174,4 +174,8 @@ absl::StatusOr<proto::CatalogEntry> PlanCollection(
   return entry;
 }
 
+absl::Status MakeNoViewError() {
+  return absl::UnavailableError("waiting for the first response from etcd");
+}
+
 }  // namespace sivf

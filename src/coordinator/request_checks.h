@@ -60,4 +60,7 @@ absl::StatusOr<proto::CatalogEntry> PlanCollection(
     const std::string& name, proto::CollectionSettings settings,
     const ClusterView& view);
 
+// The error of a node that has no ClusterView yet.
+absl::Status MakeNoViewError();
+
 }  // namespace sivf

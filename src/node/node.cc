@@ -22,6 +22,7 @@ Node::Node(const NodeContext& context, const NodeOptions& options)
       worker_(Worker::Start(context, *directory_, registry_, options.worker)),
       coordinator_(context, *directory_, registry_, *worker_, *worker_,
                    std::bind_front(&Worker::CheckReadiness, worker_.get()),
+                   std::bind_front(&Worker::CheckImportParts, worker_.get()),
                    options.coordinator),
       controller_(Controller::Start(
           context, *directory_, registry_,

@@ -13,6 +13,17 @@ namespace {
 
 using absl::StatusCode;
 
+// Returns how the readiness of `node_index` refers to the collection `name`.
+std::string FormatCollectionId(SimulatedNodes& nodes, size_t node_index,
+                               const std::string& name) {
+  for (const auto& [id, collection] :
+       nodes.GetNode(node_index).GetRegistry().GetCollections()) {
+    if (collection->GetName() != name) continue;
+    return absl::StrFormat("collection %016x", id);
+  }
+  return "an unknown collection";
+}
+
 class ReadinessTest : public testing::TestWithParam<uint64_t> {
  protected:
   static constexpr size_t kNodeCount = 4;
@@ -109,7 +120,8 @@ TEST_P(ReadinessTest, NodesStayReadyButRefuseRestartsDuringACreation) {
       },
       5s));
   EXPECT_THAT(nodes_.Call(1, &Service::CheckRestartSafety),
-              IsError(StatusCode::kUnavailable, "collection 'second'"));
+              IsError(StatusCode::kUnavailable,
+                      FormatCollectionId(nodes_, 1, "second")));
   absl::Status status;
   EXPECT_FALSE(nodes_.RunUntil(
       [&] {
@@ -130,8 +142,9 @@ TEST_P(ReadinessTest, CutOffReplicaIsUnreadyOnceACreationIsAcknowledged) {
   proto::CollectionSettings settings;
   settings.set_dimension(2);
   ASSERT_OK(nodes.Call(0, &Service::CreateCollection, "items", settings));
-  EXPECT_THAT(nodes.GetService(2).CheckReadiness(),
-              IsError(StatusCode::kUnavailable, "collection 'items'"));
+  EXPECT_THAT(
+      nodes.GetService(2).CheckReadiness(),
+      IsError(StatusCode::kUnavailable, FormatCollectionId(nodes, 2, "items")));
   for (const size_t peer : {0, 1}) {
     EXPECT_OK(nodes.GetService(peer).CheckReadiness());
   }

@@ -83,6 +83,8 @@ struct SearchOptions {
   // request's `filter`.
   std::string compiled_filter;
   size_t filter_clause_count = 0;  // Of `compiled_filter`.
+  // TailSnapshot::EstimateElementsPerRow of `compiled_filter`.
+  size_t filter_element_count = 0;
   // TailSnapshot::EstimateRowsPerMatch of `compiled_filter`, or 0 if unknown.
   size_t tail_rows_per_match = 0;
   // The other fields are for the rounds of a HitSelection.

@@ -29,12 +29,6 @@ constexpr Duration kDeletionCheckTimeout = 200ms;
 constexpr Duration kNewReplicaTimeout = 2s;
 constexpr Duration kExclusionTimeout = 4500ms;
 
-constexpr Duration kQuorumReadTimeout = 3s;
-
-absl::Status MakeNoViewError() {
-  return absl::UnavailableError("waiting for the first response from etcd");
-}
-
 // Returns the names of the attributes that lack an equal one in the other
 // schema.
 std::string ListDifferentAttributes(const proto::CollectionSettings& first,
@@ -115,35 +109,6 @@ void AddZoneWarning(const proto::Manifest& manifest,
       health.name, segment_count, log_zone_count));
 }
 
-// The replacement of an earlier process is a loss of state until then.
-absl::Status CheckInstanceIsStored(const Collection& collection) {
-  if (collection.GetLog().GetStatus().is_instance_stored) {
-    return absl::OkStatus();
-  }
-  return absl::UnavailableError(
-      "the log's leader has not yet recorded this process in etcd");
-}
-
-absl::Status AddCollectionName(const absl::Status& status,
-                               const Collection& collection) {
-  return AddContext(status,
-                    absl::StrFormat("collection '%s'", collection.GetName()));
-}
-
-// Yields OK once this node has caught up with the log, or `collection` is gone.
-Task<absl::Status> CheckLogIsReadable(std::shared_ptr<Collection> collection,
-                                      MonotonicTime deadline) {
-  const absl::Status status =
-      (co_await collection->GetFreshSnapshot(deadline)).status();
-  if (status.ok() || collection->IsClosed() ||
-      collection->GetLatestSnapshot().manifest->is_dropped()) {
-    co_return absl::OkStatus();
-  }
-  co_return absl::UnavailableError(
-      absl::StrFormat("collection '%s': this node cannot read its log: %s",
-                      collection->GetName(), GetMessage(status)));
-}
-
 // Exempts an update that its session answers, such as the retry of an applied
 // one, since the cluster may have shrunk meanwhile.
 Task<absl::Status> CheckUpdatedReplicationFactor(
@@ -166,17 +131,20 @@ Coordinator::Coordinator(const NodeContext& context,
                          ClusterDirectory& directory,
                          CollectionRegistry& registry, ModelSource& models,
                          SnapshotRowSource& snapshot_rows,
-                         CheckFiles check_files, CoordinatorOptions options)
+                         CheckFiles check_files, CheckFiles check_parts,
+                         CoordinatorOptions options)
     : context_(context),
       directory_(directory),
       registry_(registry),
       snapshot_rows_(snapshot_rows),
       check_files_(std::move(check_files)),
+      check_parts_(std::move(check_parts)),
       check_local_etcd_(std::move(options.check_local_etcd)),
       check_etcd_members_(std::move(options.check_etcd_members)),
       get_budget_(options.max_get_bytes, "gets in progress"),
       upsert_budget_(options.max_upsert_bytes, "upserts in progress"),
       tail_budget_(context.loop, directory, registry, options.max_tail_bytes),
+      filtered_reads_(context.loop, options.target_latency),
       fanout_(context, metrics_),
       tail_fanout_(context, directory, registry, metrics_.fanout,
                    options.min_tail_part_bytes),
@@ -195,6 +163,7 @@ Coordinator::Coordinator(const NodeContext& context,
                options.target_latency),
       recall_sampler_(context, search_context_) {
   Spawn(context.loop, MonitorDiskSpace());
+  ServeCopyChecks();
 }
 
 Service::Result<CollectionDescription> Coordinator::CreateCollection(
@@ -428,128 +397,6 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
   cluster.relay_node_ids = registry_.GetLogService().GetRelayNodeIds();
   std::ranges::sort(cluster.collections, {}, &CollectionHealth::name);
   return cluster;
-}
-
-absl::Status Coordinator::CheckReadiness() {
-  const std::shared_ptr<const ClusterView> view = directory_.GetView();
-  if (view == nullptr || !view->members.contains(context_.node_id)) {
-    return MakeNoViewError();
-  }
-  SIVF_RETURN_IF_ERROR(directory_.GetCatalog().CheckAdmission());
-  SIVF_RETURN_IF_ERROR(directory_.GetCatalog().CheckInitialCompleteness());
-  if (!initial_collection_ids_) {
-    const auto ids = std::views::keys(registry_.GetCollections());
-    initial_collection_ids_.emplace(ids.begin(), ids.end());
-  }
-  for (const auto& [id, collection] : registry_.GetCollections()) {
-    if (IsBeingCreated(*collection)) continue;
-    absl::Status status = CheckCollectionReadiness(*collection);
-    // Later, an outage of etcd just after a creation would fail all nodes.
-    if (!has_been_ready_) status.Update(CheckInstanceIsStored(*collection));
-    SIVF_RETURN_IF_ERROR(AddCollectionName(status, *collection));
-  }
-  SIVF_RETURN_IF_ERROR(check_local_etcd_());
-  SIVF_RETURN_IF_ERROR(address_check_.GetStatus());
-  has_been_ready_ = true;
-  return absl::OkStatus();
-}
-
-Task<absl::Status> Coordinator::CheckRestartSafety() {
-  SIVF_CO_RETURN_IF_ERROR(CheckReadiness());
-  for (const auto& [id, collection] : registry_.GetCollections()) {
-    const LogStatus log = collection->GetLog().GetStatus();
-    if (!log.can_write || log.is_disk_full ||
-        !log.is_quorum_writable.value_or(true)) {
-      co_return absl::UnavailableError(
-          absl::StrFormat("collection '%s': disks of its log replicas are full "
-                          "or failing, so a "
-                          "stopped replica might not recover",
-                          collection->GetName()));
-    }
-    SIVF_CO_RETURN_IF_ERROR(
-        AddCollectionName(CheckCollectionReadiness(*collection), *collection));
-  }
-  SIVF_CO_RETURN_IF_ERROR(co_await JoinEtcdCheck());
-  for (const auto& [id, collection] : registry_.GetCollections()) {
-    SIVF_CO_RETURN_IF_ERROR(
-        AddCollectionName(CheckInstanceIsStored(*collection), *collection));
-  }
-  co_return absl::OkStatus();
-}
-
-Task<absl::Status> Coordinator::JoinEtcdCheck() {
-  // A pending check may have read etcd before this call, so only its failure
-  // counts.
-  const uint64_t required_count =
-      etcd_check_count_ + (is_checking_etcd_ ? 2 : 1);
-  do {
-    if (std::exchange(is_checking_etcd_, true)) {
-      co_await etcd_checked_.WaitUntil(MonotonicTime::max());
-    } else {
-      etcd_status_ = co_await CheckEtcdAndLogs();
-      is_checking_etcd_ = false;
-      ++etcd_check_count_;
-      etcd_checked_.NotifyAll();
-    }
-  } while (etcd_status_.ok() && etcd_check_count_ < required_count);
-  co_return etcd_status_;
-}
-
-Task<absl::Status> Coordinator::CheckEtcdAndLogs() {
-  const MonotonicTime deadline = context_.loop.GetTime() + kQuorumReadTimeout;
-  std::vector<Task<absl::Status>> checks;
-  checks.push_back(CheckEtcd());
-  // A node without a replica does not otherwise notice that it is cut off.
-  for (const auto& [id, collection] : registry_.GetCollections()) {
-    checks.push_back(CheckLogIsReadable(collection, deadline));
-  }
-  const std::vector<absl::Status> results =
-      co_await WaitForAll(context_.loop, std::move(checks));
-  for (const absl::Status& result : results) SIVF_CO_RETURN_IF_ERROR(result);
-  co_return absl::OkStatus();
-}
-
-Task<absl::Status> Coordinator::CheckEtcd() {
-  // The read is linearizable, so its success proves a quorum for any key.
-  const auto entry = co_await context_.store.ReadKey(
-      "quorum_probe", context_.loop.GetTime() + kQuorumReadTimeout);
-  if (!entry.ok()) {
-    co_return absl::UnavailableError(
-        absl::StrFormat("etcd has no reachable quorum, so a stopped node could "
-                        "not start again: %s",
-                        GetMessage(entry.status())));
-  }
-  if (!check_etcd_members_) co_return absl::OkStatus();
-  co_return co_await check_etcd_members_();
-}
-
-bool Coordinator::IsBeingCreated(const Collection& collection) const {
-  if (!initial_collection_ids_ ||
-      initial_collection_ids_->contains(collection.GetId())) {
-    return false;
-  }
-  const LogStatus log = collection.GetLog().GetStatus();
-  return log.is_starting &&
-         !(log.has_been_caught_up && collection.HasFencedEarlierProcess());
-}
-
-absl::Status Coordinator::CheckCollectionReadiness(
-    const Collection& collection) const {
-  const LogStatus log = collection.GetLog().GetStatus();
-  // Without a writable quorum, no replica can be admitted, and all may be full.
-  // They serve reads, so a load balancer must keep them.
-  bool is_log_ready = log.is_caught_up;
-  if (log.is_quorum_writable.has_value()) {
-    is_log_ready = *log.is_quorum_writable
-                       ? log.is_caught_up && !log.is_disk_full
-                       : log.is_caught_up || log.has_been_caught_up;
-  }
-  if (is_log_ready && collection.HasFencedEarlierProcess()) {
-    return check_files_(collection.GetId());
-  }
-  return absl::UnavailableError(log.waiting_reason.empty()
-                                    ? "catching up with the log"
-                                    : log.waiting_reason);
 }
 
 Task<bool> Coordinator::IsDeleted(Collection& collection,

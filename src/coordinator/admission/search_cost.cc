@@ -78,7 +78,8 @@ SearchCost SearchCostEstimator::EstimateCost(const SearchShape& shape) const {
        (kHitTime + EstimateRowScanTime(/*is_exact=*/true, shape.dimension)));
   const size_t filter_bytes = options.compiled_filter.size();
   const size_t extra_clause_count =
-      std::max(options.filter_clause_count, kIncludedClauseCount) -
+      std::max(options.filter_clause_count + options.filter_element_count,
+               kIncludedClauseCount) -
       kIncludedClauseCount;
   // The queries of a chunk share the evaluations of the tail's rows.
   const size_t chunk_count =

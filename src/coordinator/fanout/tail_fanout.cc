@@ -99,7 +99,8 @@ Task<absl::StatusOr<TailFanout::QueryCandidates>> TailFanout::ScanBacklog(
     peers.clear();
   }
   if (peers.empty() && snapshot.tail.GetStoredRowCount() <=
-                           GetTailSliceRowCount(options.filter_clause_count)) {
+                           GetTailSliceRowCount(options.filter_clause_count +
+                                                options.filter_element_count)) {
     co_return QueryCandidates();
   }
   EventLoop& loop = node_.loop;
