@@ -27,10 +27,12 @@ constexpr Duration kSegmentReadTime = 1ms;
 
 // Reads the groups with a segment that satisfies `is_needed`. Yields only the
 // requests that have a response. `clause_count` is that of the read's filter.
+// The read ends early if its responses have `max_row_count` rows.
 Task<absl::StatusOr<std::vector<SegmentReadOutcome::Request>>> ReadAllSegments(
     FanoutDriver& fanout, const ReadScope& scope,
     absl::FunctionRef<bool(const proto::SegmentInfo*)> is_needed,
-    FanoutDriver::SetOperation set_operation, size_t clause_count = 0) {
+    FanoutDriver::SetOperation set_operation, size_t clause_count = 0,
+    std::optional<size_t> max_row_count = std::nullopt) {
   ReadTargets targets;
   for (const SegmentGroup& group : scope.layout->GetGroups()) {
     Duration time{};
@@ -41,11 +43,22 @@ Task<absl::StatusOr<std::vector<SegmentReadOutcome::Request>>> ReadAllSegments(
     }
     if (time > Duration::zero()) targets.push_back({&group, time});
   }
+  const auto has_all_rows = [&](const SegmentReadOutcome& outcome) {
+    size_t row_count = 0;
+    for (const SegmentReadOutcome::Request& request : outcome.requests) {
+      if (request.response) row_count += request.response->rows().ids_size();
+    }
+    return row_count == max_row_count;
+  };
+  FanoutDriver::StragglerHandler stragglers{};
+  if (max_row_count.has_value())
+    stragglers.is_outcome_sufficient = has_all_rows;
   SIVF_CO_ASSIGN_OR_RETURN(
       SegmentReadOutcome outcome,
       co_await fanout.ReadSegments(scope, std::move(targets), scope.deadline,
-                                   is_needed, set_operation));
-  if (!outcome.missing_targets.empty()) {
+                                   is_needed, set_operation,
+                                   std::move(stragglers)));
+  if (!outcome.missing_targets.empty() && !has_all_rows(outcome)) {
     co_return MakeMissingSegmentsError(GetSegmentIds(outcome.missing_targets),
                                        outcome.last_error);
   }
@@ -177,7 +190,8 @@ Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
             request.mutable_look_up()->mutable_ids()->Add(
                 segment_row_ids.begin(), segment_row_ids.end());
             request.mutable_look_up()->set_omits_vectors(!includes_vectors);
-          }));
+          },
+          /*clause_count=*/0, segment_row_ids.size()));
   RowBatch found_rows{manifest.settings().dimension()};
   const size_t row_bytes =
       includes_vectors ? found_rows.dimension * sizeof(float) : 0;

@@ -13,7 +13,8 @@
 
 namespace sivf {
 
-// Yields the live rows among `ids`, in that order.
+// Yields the live rows among `ids`, in that order. An ID has one live row, so
+// the other segments need not answer once all are found.
 Task<absl::StatusOr<RowBatch>> LookUpRows(const SearchContext& context,
                                           TailPassQueue& tail_passes,
                                           const ReadScope& scope,

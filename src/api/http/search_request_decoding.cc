@@ -42,9 +42,10 @@ JsonDecoder MakeCursorDecoder(std::optional<Hit>& cursor) {
     state->fields = {
         {"distance", MakeDistanceDecoder(hit.distance)},
         {"id", MakeUint64Decoder([&hit](RowId id) { hit.id = id; })},
-        {"attributes", MakeAttributesDecoder([state]() -> std::string& {
-           return state->ignored_record;
-         })}};
+        {"attributes",
+         MakeAttributesDecoder(
+             [state]() -> std::string& { return state->ignored_record; },
+             kMaxStoredRecordBytes)}};
     return absl::OkStatus();
   };
   const auto decode_key =

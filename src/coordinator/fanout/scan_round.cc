@@ -233,6 +233,9 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
             ->GetFingerprint());
   }
   scan.set_includes_attributes(options.includes_attributes);
+  if (options.only_attribute_name.has_value()) {
+    scan.set_only_attribute_name(*options.only_attribute_name);
+  }
   scan.set_is_calibration(options.is_calibration);
   scan.set_is_background(options.is_background);
   if (!options.compiled_filter.empty())

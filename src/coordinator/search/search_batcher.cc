@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "attributes/schema.h"
+#include "attributes/hit_records.h"
 #include "coordinator/fanout/query_chunks.h"
 #include "coordinator/fanout/scan_cost.h"
 #include "coordinator/search/query_routing.h"
@@ -126,8 +126,10 @@ SearchShape SearchBatcher::GetShape(const Collection& collection,
           .tail_row_count = snapshot.tail.GetRowCount(),
           .worker_count = layout->GetWorkerCount(),
           .threads_per_worker = context_.executor.GetConcurrency(),
-          .max_attribute_record_bytes = GetMaxAttributeRecordBytes(
-              snapshot.manifest->settings().attributes())};
+          .max_attribute_record_bytes =
+              GetMaxHitRecordBytes(snapshot.manifest->settings().attributes(),
+                                   options.includes_attributes,
+                                   options.only_attribute_name.has_value())};
 }
 
 void SearchBatcher::PostScheduling(QueueIterator queue) {

@@ -4,7 +4,7 @@
 #include <span>
 #include <utility>
 
-#include "attributes/schema.h"
+#include "attributes/hit_records.h"
 #include "base/async.h"
 #include "coordinator/fanout/scan_round.h"
 #include "coordinator/search/query_plan.h"
@@ -151,10 +151,9 @@ class SearchExecutor {
                         TaskGroup& branches) {
     const proto::CollectionSettings& settings =
         job_.scope.snapshot.manifest->settings();
-    const size_t record_bytes =
-        job_.options.includes_attributes
-            ? GetMaxAttributeRecordBytes(settings.attributes())
-            : 0;
+    const size_t record_bytes = GetMaxHitRecordBytes(
+        settings.attributes(), job_.options.includes_attributes,
+        job_.options.only_attribute_name.has_value());
     const size_t fixed_bytes =
         (setup_.GetCandidateCount() * (sizeof(Candidate) + record_bytes)) +
         (settings.dimension() * sizeof(float));

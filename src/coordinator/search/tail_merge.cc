@@ -29,7 +29,7 @@ void SelectHits(TopK top_k, const QueryInput& input,
 }
 
 // An ID has one live row in a snapshot, so the queries can share one table.
-void AddHitAttributes(const TailSnapshot& tail,
+void AddHitAttributes(const TailSnapshot& tail, const SearchOptions& options,
                       std::span<QueryPlan* const> plans,
                       std::span<SearchResult> results) {
   absl::flat_hash_map<RowId, PatchedRecord> records;
@@ -52,7 +52,11 @@ void AddHitAttributes(const TailSnapshot& tail,
   }
   for (SearchResult& result : results) {
     for (const Hit& hit : result.hits) {
-      result.attribute_records.push_back(records[hit.id].CopyRecord());
+      std::string record = records[hit.id].CopyRecord();
+      result.attribute_records.push_back(
+          options.only_attribute_name.has_value()
+              ? SelectAttributes(record, {*options.only_attribute_name})
+              : std::move(record));
     }
   }
 }
@@ -117,7 +121,8 @@ void MergeChunk(const TailMerge& merge, std::span<QueryPlan* const> plans,
     SelectHits(std::move(top_ks[i]), plans[i]->GetInput(), options, results[i]);
     DescribeSearch(merge.snapshot, *plans[i], results[i]);
   }
-  if (options.includes_attributes) AddHitAttributes(tail, plans, results);
+  if (options.includes_attributes)
+    AddHitAttributes(tail, options, plans, results);
   // The plans outlive their results, so their memory is released here.
   for (QueryPlan* plan : plans) {
     plan->GetMatches().candidates = std::vector<Candidate>();

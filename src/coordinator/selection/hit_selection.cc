@@ -52,6 +52,12 @@ bool SkipsHits(const HitOptions& options) {
   return options.group_by.has_value() || options.search_after.has_value();
 }
 
+std::string SelectRequestedAttributes(const HitOptions& options,
+                                      std::string record) {
+  if (!options.attribute_names.has_value()) return record;
+  return SelectAttributes(record, *options.attribute_names);
+}
+
 HitSelection::HitSelection(const SearchOptions& options,
                            const HitOptions& hit_options)
     : options_(options),
@@ -85,7 +91,9 @@ absl::StatusOr<SearchOptions> HitSelection::PlanRound() const {
         result_.class_index.value_or(request_class.GetIndex());
   }
   if (!hit_options_.group_by.has_value()) return options;
-  options.includes_attributes = true;
+  if (!std::exchange(options.includes_attributes, true)) {
+    options.only_attribute_name = hit_options_.group_by;
+  }
   if (group_keys_.empty()) return options;
   proto::Filter filter;
   filter.set_kind(proto::Filter::AND);
@@ -167,9 +175,7 @@ SearchResult HitSelection::TakeResult() {
     result_.hits.push_back(hit);
     if (!options_.includes_attributes) continue;
     result_.attribute_records.push_back(
-        hit_options_.attribute_names.has_value()
-            ? SelectAttributes(record, *hit_options_.attribute_names)
-            : std::move(record));
+        SelectRequestedAttributes(hit_options_, std::move(record)));
   }
   return std::move(result_);
 }

@@ -27,6 +27,10 @@ uint32_t GetSelectionMask(const HitOptions& options);
 // Returns whether a selection may need several rounds.
 bool SkipsHits(const HitOptions& options);
 
+// Applies `options.attribute_names` to the whole `record` of a hit.
+std::string SelectRequestedAttributes(const HitOptions& options,
+                                      std::string record);
+
 // Applies the HitOptions of one query to rounds of ordinary searches on one
 // snapshot. Each round asks for more rows than the last, and excludes the
 // groups whose best hit is known. Performs no I/O itself. See

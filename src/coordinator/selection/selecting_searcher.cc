@@ -5,8 +5,10 @@
 #include <string>
 #include <utility>
 
+#include "attributes/hit_records.h"
 #include "base/quoted_text.h"
 #include "coordinator/fresh_read.h"
+#include "coordinator/request_checks.h"
 #include "coordinator/search/search_executor.h"
 #include "coordinator/snapshot_reads.h"
 
@@ -59,10 +61,16 @@ Task<SelectingSearcher::Results> SelectingSearcher::Search(
     std::shared_ptr<Collection> collection, MatrixView queries,
     const SearchOptions& options, const HitOptions& hit_options,
     MonotonicTime deadline) {
-  SIVF_CO_RETURN_IF_ERROR(CheckHitOptions(
-      collection->GetLatestSnapshot().manifest->settings().attributes(),
-      hit_options));
+  const proto::CollectionSettings& settings =
+      collection->GetLatestSnapshot().manifest->settings();
+  SIVF_CO_RETURN_IF_ERROR(CheckHitOptions(settings.attributes(), hit_options));
   Request request{std::move(collection), options, hit_options, deadline};
+  // Updates can enlarge rows until the records of a round exceed the limits.
+  if (options.includes_attributes && SkipsHits(hit_options) &&
+      !CheckResponseAttributeBytes(settings, kMaxK, kMaxK).ok()) {
+    request.options.includes_attributes = false;
+    request.defers_attributes = true;
+  }
   if (hit_options.row_id.has_value()) {
     SIVF_CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit,
                              AdmitPinnedSearch());
@@ -88,13 +96,14 @@ Task<SelectingSearcher::Results> SelectingSearcher::SearchByVectors(
   SIVF_CO_ASSIGN_OR_RETURN(std::vector<SearchResult> results,
                            co_await RunBatchedRound(request, queries));
   std::optional<Semaphore::Permit> permit;
-  std::optional<ReadScope> scope;  // Pinned for the first further round.
+  std::optional<ReadScope> scope;  // Pinned for the first further read.
   for (size_t i = 0; i < results.size(); ++i) {
     const LogIndex snapshot_index = results[i].snapshot_version;
     // Only one query at a time has the keys of its groups in memory.
     HitSelection selection(request.options, request.hit_options);
     SIVF_CO_RETURN_IF_ERROR(selection.AddRound(std::move(results[i])));
-    if (!selection.IsComplete() && !scope.has_value()) {
+    if ((!selection.IsComplete() || request.defers_attributes) &&
+        !scope.has_value()) {
       SIVF_CO_ASSIGN_OR_RETURN(Semaphore::Permit admitted, AdmitPinnedSearch());
       permit.emplace(std::move(admitted));
       SIVF_CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
@@ -108,6 +117,10 @@ Task<SelectingSearcher::Results> SelectingSearcher::SearchByVectors(
               request, *scope, CreateQueryInputs(queries.GetRows(i, 1)).front(),
               std::move(options));
         }));
+    if (request.defers_attributes) {
+      SIVF_CO_RETURN_IF_ERROR(
+          co_await AddDeferredAttributes(request, *scope, results[i]));
+    }
   }
   sampler_.RecordSearch(request.collection, queries, request.options, results,
                         request.hit_options);
@@ -141,6 +154,10 @@ Task<SelectingSearcher::Results> SelectingSearcher::SearchById(
         return RunPinnedRound(request, scope, inputs.front(),
                               std::move(options));
       }));
+  if (request.defers_attributes) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await AddDeferredAttributes(request, scope, results.front()));
+  }
   sampler_.RecordSearch(request.collection, rows.GetVectors(), request.options,
                         results, hit_options);
   co_return results;
@@ -177,11 +194,9 @@ Task<absl::StatusOr<SearchResult>> SelectingSearcher::RunPinnedRound(
     co_return absl::DeadlineExceededError(
         "the hits were not selected in timeout_ms");
   }
-  const size_t record_bytes =
-      options.includes_attributes
-          ? GetMaxAttributeRecordBytes(
-                scope.snapshot.manifest->settings().attributes())
-          : 0;
+  const size_t record_bytes = GetMaxHitRecordBytes(
+      scope.snapshot.manifest->settings().attributes(),
+      options.includes_attributes, options.only_attribute_name.has_value());
   SIVF_CO_ASSIGN_OR_RETURN(
       const MemoryBudget::Reservation reservation,
       budget_.Reserve((options.k * (sizeof(Candidate) + record_bytes)) +
@@ -207,6 +222,36 @@ Task<absl::StatusOr<SearchResult>> SelectingSearcher::RunPinnedRound(
   SIVF_CO_RETURN_IF_ERROR(co_await RunSearch(job, std::move(inputs)));
   if (outcome.ok()) request.RecordRound(*outcome);
   co_return outcome;
+}
+
+Task<absl::Status> SelectingSearcher::AddDeferredAttributes(
+    Request& request, const ReadScope& scope, SearchResult& result) {
+  std::vector<RowId> ids(result.hits.size());
+  std::ranges::transform(result.hits, ids.begin(), &Hit::id);
+  SIVF_CO_ASSIGN_OR_RETURN(
+      MemoryBudget::Reservation reservation,
+      budget_.Reserve(ids.size() *
+                      GetMaxAttributeRecordBytes(
+                          scope.snapshot.manifest->settings().attributes())));
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const RowBatch rows,
+      co_await LookUpRows(context_, tail_passes_, scope, ids,
+                          /*includes_vectors=*/false));
+  if (rows.ids != ids) {
+    co_return absl::InternalError(
+        absl::StrFormat("snapshot %d has %d of its %d hits",
+                        scope.snapshot.index, rows.ids.size(), ids.size()));
+  }
+  size_t byte_count = 0;
+  for (size_t i = 0; i < ids.size(); ++i) {
+    result.attribute_records.push_back(SelectRequestedAttributes(
+        request.hit_options,
+        std::string(GetAttributeRecord(rows.attribute_records, i))));
+    byte_count += result.attribute_records.back().size();
+  }
+  reservation.Resize(byte_count);
+  request.record_reservations.push_back(std::move(reservation));
+  co_return absl::OkStatus();
 }
 
 absl::StatusOr<Semaphore::Permit> SelectingSearcher::AdmitPinnedSearch() {

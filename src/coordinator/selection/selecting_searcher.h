@@ -47,9 +47,13 @@ class SelectingSearcher {
     void RecordRound(const SearchResult& result);
 
     std::shared_ptr<Collection> collection;
-    const SearchOptions& options;
+    SearchOptions options;
     const HitOptions& hit_options;
     MonotonicTime deadline;
+    // Whether the attributes are read only for the selected hits, instead of by
+    // `options`.
+    bool defers_attributes = false;
+    std::vector<MemoryBudget::Reservation> record_reservations;  // For those.
     // No further round of any query waits for these segments. Ascending.
     std::vector<SegmentId> unanswered_segment_ids;
   };
@@ -63,6 +67,9 @@ class SelectingSearcher {
                                                     const ReadScope& scope,
                                                     QueryInput query,
                                                     SearchOptions options);
+  Task<absl::Status> AddDeferredAttributes(Request& request,
+                                           const ReadScope& scope,
+                                           SearchResult& result);
   absl::StatusOr<Semaphore::Permit> AdmitPinnedSearch();
 
   const SearchContext& context_;

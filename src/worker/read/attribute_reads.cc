@@ -22,6 +22,7 @@ Task<absl::Status> CreateRowMatchers(ReadOperation& read,
 }
 
 Task<absl::Status> AddCandidateAttributes(ReadOperation& read,
+                                          const proto::ScanQueries& request,
                                           proto::ScanResults& results) {
   TimeSlice slice(read);
   for (const RowId id : results.candidates().ids()) {
@@ -33,7 +34,10 @@ Task<absl::Status> AddCandidateAttributes(ReadOperation& read,
       if (!found.ok()) co_return read.ReportCorruption(live, found.status());
       const std::optional<RowPosition> position = *found;
       if (position && live.IsLive(read.snapshot.changes, *position, id)) {
-        record = live.GetRecord(*position);
+        record = request.has_only_attribute_name()
+                     ? SelectAttributes(live.GetRecord(*position),
+                                        {request.only_attribute_name()})
+                     : live.GetRecord(*position);
         break;
       }
     }

@@ -11,8 +11,10 @@ namespace sivf {
 Task<absl::Status> CreateRowMatchers(ReadOperation& read,
                                      const std::string& filter_bytes);
 
-// Adds the attributes of the candidates of `results`, a scan of `read`.
+// Adds the attributes of the candidates of `results`, the scan of `read` for
+// `request`.
 Task<absl::Status> AddCandidateAttributes(ReadOperation& read,
+                                          const proto::ScanQueries& request,
                                           proto::ScanResults& results);
 
 }  // namespace sivf

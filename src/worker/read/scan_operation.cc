@@ -5,7 +5,7 @@
 #include <numeric>
 #include <utility>
 
-#include "attributes/schema.h"
+#include "attributes/hit_records.h"
 #include "base/async.h"
 #include "codec/prepared_query.h"
 #include "metadata/candidate_encoding.h"
@@ -115,11 +115,9 @@ absl::Status ScanOperation::Prepare() {
 }
 
 uint64_t ScanOperation::GetResultBytes() const {
-  const size_t record_bytes =
-      request_.includes_attributes()
-          ? GetMaxAttributeRecordBytes(
-                read_.snapshot.manifest->settings().attributes())
-          : 0;
+  const size_t record_bytes = GetMaxHitRecordBytes(
+      read_.snapshot.manifest->settings().attributes(),
+      request_.includes_attributes(), request_.has_only_attribute_name());
   return query_count_ * (request_.k() * (sizeof(Candidate) + record_bytes) +
                          kResultBytesPerQuery);
 }

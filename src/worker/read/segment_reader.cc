@@ -218,8 +218,8 @@ Task<absl::StatusOr<proto::ScanResults>> SegmentReader::Scan(
               "queued scans"));
   SIVF_CO_ASSIGN_OR_RETURN(proto::ScanResults results, co_await scan.Run());
   if (request.includes_attributes()) {
-    SIVF_CO_RETURN_IF_ERROR(
-        co_await AwaitOnExecutor(read, AddCandidateAttributes(read, results)));
+    SIVF_CO_RETURN_IF_ERROR(co_await AwaitOnExecutor(
+        read, AddCandidateAttributes(read, request, results)));
   }
   co_return results;
 }
