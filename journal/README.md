@@ -39,6 +39,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Deciding per query which lists to scan](probe-rule.md): a network estimates each list's hits.
 - [The cost of audits and calibrations](audit-cost.md): references, budgets and small collections.
 - [One effort level per class of search](effort-levels.md): what calibration and audits adjust.
+- [Auditing the hits that a request returns](selection-audits.md): classes for the search options, and the reference.
 - [Reproducible training and calibration](reproducible-training.md): seeds from the manifest, and the tests that remain random.
 - [Measuring the recall of real searches](measured-recall.md): sampling real queries.
 - [The recall suite](recall-suite.md): the cases that default searches must pass.
@@ -335,7 +336,9 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 ### Recall and search results
 
 [absent-rows-unnoticed](bug-absent-rows-unnoticed.md),
+[audits-raise-sufficient-level](bug-audits-raise-sufficient-level.md),
 [central-queries-miss-recall](bug-central-queries-miss-recall.md),
+[central-rows-are-not-calibrated](bug-central-rows-are-not-calibrated.md),
 [codes-discard-neighbors](bug-codes-discard-neighbors.md),
 [dense-category-takes-permitted-miss](bug-dense-category-takes-permitted-miss.md),
 [drift-within-lists](bug-drift-within-lists.md),
@@ -344,7 +347,9 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [filter-drops-margin-of-small-k](bug-filter-drops-margin-of-small-k.md),
 [higher-target-keeps-old-levels](bug-higher-target-keeps-old-levels.md),
 [k-divided-by-model-rows](bug-k-divided-by-model-rows.md),
+[large-k-in-few-dimensions](bug-large-k-in-few-dimensions.md),
 [large-list-hides-late-hits](bug-large-list-hides-late-hits.md),
+[large-rows-break-selection](bug-large-rows-break-selection.md),
 [least-margin-underprobes-dense-category](bug-least-margin-underprobes-dense-category.md),
 [long-category-hides-promotions](bug-long-category-hides-promotions.md),
 [long-row-hides-promotions](bug-long-row-hides-promotions.md),
@@ -354,12 +359,14 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [miss-factor-outlasts-cause](bug-miss-factor-outlasts-cause.md),
 [overload-raises-effort-level](bug-overload-raises-effort-level.md),
 [retraining-loses-list-limit](bug-retraining-loses-list-limit.md),
+[partial-page-omits-live-rows](bug-partial-page-omits-live-rows.md),
 [partial-result-omits-unnamed-segments](bug-partial-result-omits-unnamed-segments.md),
 [raised-level-changes-query-class](bug-raised-level-changes-query-class.md),
 [recall-fails-across-cut-link](bug-recall-fails-across-cut-link.md),
 [recall-falls-after-training-commit](bug-recall-falls-after-training-commit.md),
 [replaced-category-misses-recall](bug-replaced-category-misses-recall.md),
 [search-misses-only-stored-view](bug-search-misses-only-stored-view.md),
+[search-options-miss-recall](bug-search-options-miss-recall.md),
 [short-queries-miss-recall](bug-short-queries-miss-recall.md),
 [small-collection-skips-lists](bug-small-collection-skips-lists.md),
 [small-k-misses-first-hits](bug-small-k-misses-first-hits.md),

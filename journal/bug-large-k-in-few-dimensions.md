@@ -10,7 +10,7 @@ The sum also treated the level 0 as a number, although it stands for 12, so it l
 **Fix.** A calibration measures each `k` up to an eighth of the rows. The extrapolation beyond that starts from 12 instead of 0.
 The level 0 was also lost when a raised target or a filter's wider buckets added a few levels to it; it now stays at least 12 there too.
 
-Four levels for each further bucket were tried and dropped: only a `k` above an eighth of the rows is still extrapolated, mostly by one bucket.
+Four levels for each further bucket were rejected: only a `k` above an eighth of the rows is still extrapolated, mostly by one bucket.
 
 **Cost.** An import of 16 dimensions took 0.9 instead of 0.6 CPU seconds at 10,000 rows, and 19.4 to 20.3 instead of 15.6 at 1M rows, in two runs each. Nothing changes from 100 dimensions on.
 

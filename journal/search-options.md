@@ -23,6 +23,8 @@ The first round of a search by vector goes through batching, admission and audit
 snapshot of its result. A search by ID needs its snapshot before its vector, so it is never batched. At most
 128 such pinned searches run per node; they are not admitted by their cost.
 
+Audits have since been [extended to the selected hits](selection-audits.md).
+
 ## Measurements
 
 `bench/time_catalog.py`, one run each on a loaded machine, medians of 30 calls with k = 10:

@@ -6,7 +6,7 @@ The recall target is a mean over the ranks of a top `k`. `max_distance`, `group_
 
 ## Options
 
-- **A fixed headroom for each option.** The needed level depends on the data: none on Gaussian clusters, and nearly all lists on photos of items. Not built.
+- **A fixed headroom for each option.** The needed level depends on the data. Not built.
 - **Auditing each round as an ordinary search.** That repeats the mistake: the round reaches its target, and the selection does not. Not built.
 - **Repeating the whole selection,** chosen. `SearchAudit` runs the request's own `HitSelection` over the served levels, over each trial level, and over reference searches. An ordinary search is a selection of one round, so there is one path.
 
@@ -44,7 +44,7 @@ Medians of 200 unaudited searches with `k` = 10 on Gaussian clusters of 16 dimen
 | `group_by` | 1.19, 1.24; 3,230 | 1.01, 1.24; 4,071 | 1.90, 1.93; 51,282 | 2.32, 2.65; 51,282 |
 | `max_distance` | 0.85, 1.02; 2,388 | 0.77, 1.35; 3,082 | 0.92, 1.30; 34,741 | 1.19, 1.10; 34,741 |
 
-The later rows ran beside the audits of the earlier ones, of which there are now more.
+The cause of the longer times at 1M rows is not established. They scan the same rows, but beside more audits.
 
 ## What remains
 
