@@ -10,6 +10,7 @@
 #include "coordinator/coordinator.h"
 #include "coordinator/edit_compilation.h"
 #include "coordinator/edit_reads.h"
+#include "coordinator/fanout/scan_cost.h"
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
 #include "coordinator/snapshot_reads.h"
@@ -194,9 +195,11 @@ absl::StatusOr<SearchOptions> AddFilter(SearchOptions options,
                         CompileFilter(schema, expression));
   SIVF_ASSIGN_OR_RETURN(options.compiled_filter, SerializeMessage(filter));
   options.filter_clause_count = CountClauses(filter);
-  if (options.filter_clause_count > kIncludedClauseCount) {
-    options.tail_rows_per_match =
-        tail.EstimateRowsPerMatch(RecordMatcher(filter));
+  const RecordMatcher matcher(filter);
+  options.filter_element_count = tail.EstimateElementsPerRow(matcher);
+  if (options.filter_clause_count + options.filter_element_count >
+      kIncludedClauseCount) {
+    options.tail_rows_per_match = tail.EstimateRowsPerMatch(matcher);
   }
   return options;
 }
@@ -232,25 +235,60 @@ std::shared_ptr<const FilterExpression> TakeFilter(
       *std::exchange(filter, std::nullopt));
 }
 
+// Describes a count or scan, which may evaluate its filter for every row.
+LargeSearchScheduler::Search DescribeFilteredRead(const NodeContext& context,
+                                                  const SegmentLayout& layout,
+                                                  const Snapshot& snapshot,
+                                                  const SearchOptions& options,
+                                                  MonotonicTime deadline) {
+  const size_t step_count =
+      options.filter_clause_count + options.filter_element_count;
+  const size_t worker_count = std::max<size_t>(layout.GetWorkerCount(), 1);
+  const Picoseconds cpu_time =
+      (kTailClauseTime * (step_count * snapshot.tail.GetStoredRowCount())) +
+      (EstimateSegmentFilterTime(layout.GetRowCount(), step_count) /
+       worker_count);
+  return {.collection_id = snapshot.collection_id,
+          .cost = {.work = std::max<Duration>(
+                       1us,
+                       std::chrono::ceil<Duration>(
+                           cpu_time / context.query_executor.GetConcurrency())),
+                   .byte_count = 1 + options.compiled_filter.size()},
+          .timeout = deadline - context.loop.GetTime(),
+          .deadline = deadline,
+          .worker_count = worker_count};
+}
+
 // Yields `read(scope, compiled_filter)` on a fresh snapshot. The second
-// argument is empty if `filter` is null.
+// argument is empty if `filter` is null. Otherwise `queue` admits the read.
 template <typename Read>
 std::invoke_result_t<Read, const ReadScope&, const std::string&>
 ReadMatchingRows(const NodeContext& context, FanoutDriver& fanout,
-                 Collection& collection,
+                 LargeSearchQueue& queue, Collection& collection,
                  std::shared_ptr<const FilterExpression> filter,
                  MonotonicTime deadline, Read read) {
   SearchOptions options;
+  std::optional<LargeSearchQueue::SearchId> read_id;
   if (filter != nullptr) {
     SIVF_CO_ASSIGN_OR_RETURN(
         options, co_await AddFilterByDeadline(
                      context, options, collection.GetLatestSnapshot().manifest,
                      collection.GetLatestSnapshot().tail, filter, deadline));
+    const Snapshot& snapshot = collection.GetLatestSnapshot();
+    const LargeSearchScheduler::Search search = DescribeFilteredRead(
+        context, *fanout.GetLayout(snapshot), snapshot, options, deadline);
+    read_id = co_await queue.AdmitSearch(search);
+    if (!read_id.has_value()) {
+      co_return absl::ResourceExhaustedError(
+          "this node has too many filtered counts and scans in progress");
+    }
   }
-  co_return co_await ReadFreshSnapshot(
+  auto result = co_await ReadFreshSnapshot(
       fanout, collection, deadline, [&](const ReadScope& scope) {
         return read(scope, options.compiled_filter);
       });
+  if (read_id.has_value()) queue.RemoveSearch(*read_id, result.ok());
+  co_return result;
 }
 
 // Returns a bound on the memory of a page and of the workers' lists of IDs.
@@ -418,9 +456,10 @@ Service::Result<RowCount> Coordinator::CountRows(
   };
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return ConfirmRefusal(*collection, deadline,
-                              ReadMatchingRows(context_, fanout_, *collection,
-                                               shared_filter, deadline, count));
+        return ConfirmRefusal(
+            *collection, deadline,
+            ReadMatchingRows(context_, fanout_, filtered_reads_, *collection,
+                             shared_filter, deadline, count));
       });
   metrics_.collection_latencies.Record(name, "count", result.status(),
                                        context_.loop.GetTime() - start_time);
@@ -443,8 +482,8 @@ Service::Result<ScanPage> Coordinator::ScanRows(std::string name,
             RunWithinBudget(
                 get_budget_,
                 GetMaxScanBytes(*collection, *directory_.GetView(), request),
-                ReadMatchingRows(context_, fanout_, *collection, filter,
-                                 deadline, scan)));
+                ReadMatchingRows(context_, fanout_, filtered_reads_,
+                                 *collection, filter, deadline, scan)));
       });
   metrics_.collection_latencies.Record(name, "scan", result.status(),
                                        context_.loop.GetTime() - start_time);

@@ -159,13 +159,14 @@ Task<absl::Status> SegmentRows::OfferIds(const proto::ListRowIds& request,
     return max_match_count_ * max_match_count_ >= request.limit() * row_count_;
   };
   if (may_be_frequent()) {
-    // A matcher evaluates whole words.
+    // One row can cost a matcher as much as its whole block.
+    constexpr uint64_t kBlockRowCount = 16 * kMaskWordRowCount;
     const uint64_t filter_bytes = EstimateRowBytes(*matcher_);
     SIVF_CO_ASSIGN_OR_RETURN(
         const bool is_complete,
-        co_await OfferIdsInOrder(
-            kIdReadBytes + (kMaskWordRowCount * filter_bytes),
-            row_count_ * (1 + filter_bytes), next_id, lowest));
+        co_await OfferIdsInOrder(kIdReadBytes + (kBlockRowCount * filter_bytes),
+                                 row_count_ * (1 + filter_bytes), next_id,
+                                 lowest));
     if (is_complete) co_return absl::OkStatus();
   }
   SIVF_CO_RETURN_IF_ERROR(co_await MarkMatches());
