@@ -365,6 +365,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [recall-fails-across-cut-link](bug-recall-fails-across-cut-link.md),
 [recall-falls-after-training-commit](bug-recall-falls-after-training-commit.md),
 [replaced-category-misses-recall](bug-replaced-category-misses-recall.md),
+[search-by-id-exceeds-tail-k](bug-search-by-id-exceeds-tail-k.md),
 [search-misses-only-stored-view](bug-search-misses-only-stored-view.md),
 [search-options-miss-recall](bug-search-options-miss-recall.md),
 [short-queries-miss-recall](bug-short-queries-miss-recall.md),

@@ -59,6 +59,22 @@ TEST_F(TailFanoutTest, EqualsBruteForceWithAPartOnEachNode) {
   collection_.VerifyRows();
 }
 
+TEST_F(TailFanoutTest, SearchByIdReachesTheGreatestK) {
+  const auto& [id, vector] = *collection_.GetExpectedRows().begin();
+  ASSERT_OK_AND_ASSIGN(
+      const auto results,
+      collection_.Call(
+          &Service::Search, MaintainedCollection::kName,
+          SearchRequest{
+              .options = {.k = kMaxK, .timeout = 30s, .is_exact = true},
+              .arrival_time = nodes_.GetContext(client_).loop.GetTime(),
+              .hit_options = {.row_id = id}}));
+  std::vector<Hit> expected = collection_.FindNearestRows(vector, kMaxK);
+  expected.erase(expected.begin());
+  EXPECT_TRUE(results[0].hits == expected);
+  EXPECT_EQ(GetRemotePartCount(), kNodeCount - 1);
+}
+
 TEST_F(TailFanoutTest, ScansThePartOfAPausedOrCrashedNodeLocally) {
   const size_t victim = (client_ + 1) % kNodeCount;
   nodes_.RunFor(1s);

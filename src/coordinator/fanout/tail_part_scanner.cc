@@ -17,6 +17,9 @@ namespace {
 // Per query thread. A refused part is scanned by its coordinator.
 constexpr size_t kMaxScansPerThread = 16;
 
+// A request adds the rows that its queries hold out to their k.
+constexpr size_t kMaxCandidateCount = 2 * kMaxK;
+
 // The wire format of a candidate, which all releases share.
 struct TailCandidateRecord {
   double key;
@@ -36,12 +39,12 @@ std::string EncodeTailCandidates(std::span<const Candidate> candidates) {
 
 absl::Status ValidateRequest(const proto::ScanTailRequest& request,
                              Metric metric, MatrixView queries) {
-  if (request.k() == 0 || request.k() > kMaxK ||
+  if (request.k() == 0 || request.k() > kMaxCandidateCount ||
       queries.values.size() != request.max_keys_size() * queries.dimension) {
     return absl::InvalidArgumentError(
         absl::StrFormat("k is %d and vectors has %d components, expected 1 to "
                         "%d and %d rows of dimension %d",
-                        request.k(), queries.values.size(), kMaxK,
+                        request.k(), queries.values.size(), kMaxCandidateCount,
                         request.max_keys_size(), queries.dimension));
   }
   for (size_t query = 0; query < queries.GetRowCount(); ++query) {
