@@ -23,3 +23,4 @@ Likewise, a node that had lost its import parts in a power failure was ready, an
 **Cost.** A check sends one call to each node, and concurrent checks share them. It takes 4 s while a node is silent but has its lease. A part whose holder never returns gets no new copy, so the check fails until that import ends.
 
 **Tests.** `RestartSafetyTest`, and `tests/test_restart_safety.py`, which was an expected failure.
+`ImportTest.PublishesNothingOnlyWhenBothCopiesOfAPartAreLost` now restarts its victims after both losses, since the first would otherwise restore its copy.

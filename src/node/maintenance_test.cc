@@ -244,9 +244,12 @@ TEST(ImportTest, PublishesNothingOnlyWhenBothCopiesOfAPartAreLost) {
     for (const size_t victim : victims) {
       nodes.CrashNode(victim);
       nodes.GetFileSystem(victim).Wipe();
-      if (restarts) nodes.StartNode(victim);
       // The segments and the log are repaired before the next loss.
       if (lost_count == 2) nodes.RunFor(90s);
+    }
+    // A victim that restarted earlier would fetch the part from the other.
+    for (const size_t victim : victims) {
+      if (restarts) nodes.StartNode(victim);
     }
     ASSERT_OK(collection.Call(&Service::CommitImport, job_id,
                               ImportOptions{.part_count = 1}));
