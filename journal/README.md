@@ -217,19 +217,27 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 ### Backup and restore
 
 [backup-to-url-writes-local-directory](bug-backup-to-url-writes-local-directory.md),
+[blocked-pipe](bug-blocked-pipe.md),
 [drain-overlooks-backup](bug-drain-overlooks-backup.md),
+[export-lacks-added-attributes](bug-export-lacks-added-attributes.md),
 [failed-restore-not-repeatable](bug-failed-restore-not-repeatable.md),
+[failed-stream-replaces-backup](bug-failed-stream-replaces-backup.md),
 [interrupted-backup-leaves-files](bug-interrupted-backup-leaves-files.md),
+[large-backup-exceeds-part-limit](bug-large-backup-exceeds-part-limit.md),
 [older-restore-misses-recall](bug-older-restore-misses-recall.md),
 [previous-restore-command-blocks-reads](bug-previous-restore-command-blocks-reads.md),
 [repeated-restore-undoes-early-delete](bug-repeated-restore-undoes-early-delete.md),
+[restarted-holder-ignores-pinned-segment](bug-restarted-holder-ignores-pinned-segment.md),
 [restore-accepts-other-settings](bug-restore-accepts-other-settings.md),
 [restore-answers-no-hits](bug-restore-answers-no-hits.md),
 [restore-continues-in-another-collection](bug-restore-continues-in-another-collection.md),
 [restore-misrounds-target-recall](bug-restore-misrounds-target-recall.md),
 [restore-outlives-its-record](bug-restore-outlives-its-record.md),
 [restore-retry-discards-record](bug-restore-retry-discards-record.md),
-[restore-trains-untrained-collection](bug-restore-trains-untrained-collection.md)
+[restore-trains-untrained-collection](bug-restore-trains-untrained-collection.md),
+[successful-backup-listed-as-failed](bug-successful-backup-listed-as-failed.md),
+[too-many-centroids](bug-too-many-centroids.md),
+[writes-displace-restored-model](bug-writes-displace-restored-model.md)
 
 ### The Python client
 

@@ -244,24 +244,34 @@ def test_backup_ends_while_its_requests_to_a_silent_endpoint_are_pending(
     assert read_backup_rows(tmp_path) == expected_rows
 
 
-def test_backup_takes_a_new_snapshot_when_a_rolling_restart_loses_the_first(
-    start_cluster, tmp_path
+@pytest.mark.parametrize("loses_files", [False, True])
+def test_backup_takes_a_new_snapshot_only_if_a_restart_loses_the_first(
+    start_cluster, tmp_path, loses_files
 ):
     cluster = start_cluster()
     collection = cluster.get_collection("items")
     mirror = populate_mirror(collection)
     other_nodes = [cluster.get_client(node_id) for node_id in cluster.node_ids[1:]]
     arguments = ["--timeout-s", 3600, tmp_path / "backup"]
+    first_rows = get_row_bits(mirror.rows)
+    pinned_files = list_segment_files(cluster)
 
     with suspend_backup(collection, *arguments, other_nodes=other_nodes) as process:
         mirror.upsert(*generate_rows(range(50), seed=4))
-        # A restarted node loads only the segments that replace those of the snapshot.
+        # Only the first snapshot then needs `pinned_files`.
         collection.post("train")
-        for node_id in cluster.node_ids:
-            cluster.restart(node_id)
+        if loses_files:
+            cluster.kill(*cluster.node_ids)
+            for path in pinned_files:
+                path.unlink(missing_ok=True)
+            cluster.start()
+        else:
+            for node_id in cluster.node_ids:
+                cluster.restart(node_id)
 
     assert process.returncode == 0, process.error
-    assert read_backup_rows(tmp_path / "backup") == get_row_bits(mirror.rows)
+    expected_rows = get_row_bits(mirror.rows) if loses_files else first_rows
+    assert read_backup_rows(tmp_path / "backup") == expected_rows
 
 
 def test_backup_fails_and_leaves_no_file_when_a_segment_loses_all_holders(outage, tmp_path):

@@ -6,9 +6,10 @@ import pytest
 from support.attributes import MirroredCollection, assert_stored_rows_equal, get_row_bits
 from support.backups import SCHEMA, generate_rows
 from support.client import Collection
-from support.workload import DIMENSION, assert_error, import_vectors
+from support.oracle import generate_vectors
+from support.workload import DIMENSION, assert_error, get_fingerprints, import_vectors
 from test_backup import assert_reads_are_refused, target  # noqa: F401
-from test_backup_stream import run_with_stream
+from test_backup_stream import list_jobs, run_with_stream
 
 # The limit on updates by filter since the start of a restore.
 MAX_UPDATE_COUNT = 256
@@ -32,11 +33,6 @@ def failed_restore(request, collection, target) -> tuple[Collection, bytes, dict
 def restore_stream(collection: Collection, stream: bytes) -> None:
     result = run_with_stream("restore", collection, input=stream)
     assert result.returncode == 0, result.stderr
-
-
-def list_jobs(collection: Collection) -> list[dict]:
-    jobs = collection.client.call("GET", "/v1/jobs")["jobs"]
-    return [job for job in jobs if job["collection"] == collection.name]
 
 
 def test_no_job_can_be_cancelled_to_end_the_record(failed_restore):
@@ -82,6 +78,23 @@ def test_patched_settings_win_over_the_backup(failed_restore):
     description = restored.describe()
     assert description["attributes"] == SCHEMA | {"size": "integer"}
     assert {name: description[name] for name in settings} == settings
+
+
+def test_model_that_writes_have_trained_does_not_displace_the_saved_one(collection, target):  # noqa: F811
+    vectors = generate_vectors(3000, DIMENSION, seed=1)
+    import_vectors(collection, vectors[:2000], centroids=vectors[:9])
+    stream = run_with_stream("backup", collection).stdout
+    assert run_with_stream("restore", target, input=stream[:-1]).returncode == 1
+    target.upsert(range(1990, 3000), -vectors[1990:])
+    target.post("compact")
+    target.delete([5, 2005])
+
+    restore_stream(target, stream)
+    assert get_fingerprints(target) == get_fingerprints(collection)
+    assert target.describe()["model_list_count"] == 9
+    vectors[1990:] *= -1
+    expected_rows = {i: vectors[i].tolist() for i in range(3000) if i not in (5, 2005)}
+    assert target.get_rows(range(3000)) == expected_rows
 
 
 def test_request_of_release_0_3_0_leaves_an_existing_collection_readable(collection):

@@ -14,7 +14,9 @@
 #include "base/thread_pool.h"
 #include "client/backup_stream.h"
 #include "client/backup_writer.h"
+#include "client/blocked_stream.h"
 #include "client/cluster_client.h"
+#include "client/import_renewer.h"
 #include "client/json_fields.h"
 #include "formats/import_part.h"
 #include "rpc/asio_event_loop.h"
@@ -108,14 +110,17 @@ class BackupDownloader {
     return *result_;
   }
 
+  // Requires that Run has succeeded.
+  absl::Status CompleteOutput() { return writer_.Complete(GetManifest()); }
+
   // Returns the response that started the job, or null.
   const json::value& GetJob() const { return job_; }
 
+ private:
   json::object GetManifest() const {
     return MakeBackupManifest(settings_.collection_name, start_time_, job_);
   }
 
- private:
   struct Part {
     json::value holder_node_ids;
     std::set<size_t> endpoint_indexes;  // Of the streams that requested it.
@@ -156,6 +161,10 @@ class BackupDownloader {
                                       json::serialize(options)},
                                      loop_.GetTime() + settings_.timeout,
                                      {.attempt_timeout = GetAttemptTimeout()}));
+    // No part is requested while the writer is blocked.
+    renewer_.emplace(
+        endpoints_, GetStringField(job_, "job_id"),
+        std::min(GetAttemptTimeout(), ImportRenewer::kDefaultInterval));
     centroids_.parts.resize(GetCountField(job_, "centroid_part_count"));
     SIVF_CO_RETURN_IF_ERROR(
         writer_.Begin(GetManifest(), centroids_.parts.size()));
@@ -274,6 +283,7 @@ class BackupDownloader {
   PartSequence rows_{kBackupRows};
   uint64_t saved_row_count_ = 0;
   std::optional<absl::Status> result_;
+  std::optional<ImportRenewer> renewer_;
   AsioEventLoop loop_;
   Notifier part_saved_{loop_};
   std::unique_ptr<ClusterClient> client_;
@@ -281,10 +291,16 @@ class BackupDownloader {
   ThreadPool write_pool_;
 };
 
-// A failure is harmless, since the job also expires.
-void ReleaseSnapshot(const ClusterEndpoints& endpoints,
-                     const std::string& job_id) {
-  CallCluster(endpoints, {"DELETE", "/v1/jobs/" + job_id}, kReleaseTimeout)
+// Ends `job`, unless it is null, with the outcome `status`. A failure is
+// harmless, since the job also expires.
+void ReleaseSnapshot(const ClusterEndpoints& endpoints, const json::value& job,
+                     const absl::Status& status) {
+  if (job.is_null()) return;
+  const std::string path = "/v1/jobs/" + GetStringField(job, "job_id");
+  CallCluster(endpoints,
+              status.ok() ? HttpRequest{"POST", path + "/complete"}
+                          : HttpRequest{"DELETE", path},
+              kReleaseTimeout)
       .IgnoreError();
 }
 
@@ -292,8 +308,9 @@ absl::StatusOr<BackupSummary> BackUpSnapshot(const ClusterEndpoints& endpoints,
                                              const BackupSettings& settings) {
   // Outlives `writer`, whose destructor removes an incomplete backup's files.
   std::optional<InterruptHandler> interrupt_handler(std::in_place);
+  const bool is_stream = settings.directory == kBackupStreamPath;
   std::unique_ptr<BackupSink> writer;
-  if (settings.directory == kBackupStreamPath) {
+  if (is_stream) {
     writer = CreateBackupStreamSink(stdout);
   } else {
     SIVF_ASSIGN_OR_RETURN(
@@ -301,20 +318,36 @@ absl::StatusOr<BackupSummary> BackUpSnapshot(const ClusterEndpoints& endpoints,
   }
   auto downloader =
       std::make_unique<BackupDownloader>(endpoints, settings, *writer);
-  const absl::Status status = downloader->Run();
+  absl::Status status = downloader->Run();
   const json::value job = downloader->GetJob();
-  json::object manifest = downloader->GetManifest();
-  downloader.reset();
-  if (!status.ok()) {
-    // Without files, a signal may end the process during the release.
+  // A stream has no files to remove, and its last write may block.
+  if (is_stream) interrupt_handler.reset();
+  if (status.ok()) status = InterruptHandler::CheckNotInterrupted();
+  if (status.ok()) status = downloader->CompleteOutput();
+  if (!is_stream) {
+    downloader.reset();
     writer.reset();
+    // A signal may end the process during the release.
     interrupt_handler.reset();
   }
-  if (!job.is_null()) ReleaseSnapshot(endpoints, GetStringField(job, "job_id"));
-  SIVF_RETURN_IF_ERROR(InterruptHandler::CheckNotInterrupted());
-  SIVF_RETURN_IF_ERROR(status);
-
-  SIVF_RETURN_IF_ERROR(writer->Complete(std::move(manifest)));
+  ReleaseSnapshot(endpoints, job, status);
+  if (!status.ok()) {
+    // A signal during the cleanup must also prevent another attempt.
+    if (absl::Status signal = InterruptHandler::CheckNotInterrupted();
+        !signal.ok()) {
+      status = std::move(signal);
+    }
+    if (is_stream) {
+      // The flush at the exit could block too.
+      JoinThreadsOrExit(
+          [&] {
+            downloader.reset();
+            std::fflush(stdout);
+          },
+          status);
+    }
+    return status;
+  }
   return BackupSummary{settings.collection_name,
                        GetStringField(job, "snapshot_version"),
                        GetCountField(job, "row_count")};

@@ -18,7 +18,7 @@ struct BackupSettings {
   std::string collection_name;
   Path directory;  // Or kBackupStreamPath.
   // Bounds the retries of one request, and how long the cluster keeps the
-  // snapshot after this process has stopped requesting parts.
+  // snapshot after this process has stopped.
   Duration timeout = kDefaultBackupTimeout;
   std::optional<uint64_t> file_rows;  // Lowers the maximum rows per file.
   // Receives a one-line description of the current step.

@@ -66,9 +66,17 @@ TEST_F(BackupFilesTest, ReadsEveryRangeWithinItsSizeBoundAfterPowerLoss) {
                            reader.ReadRows(begin, end - begin));
       const std::string part = EncodePartWithAttributes(rows, true);
       EXPECT_EQ(part, EncodePartWithAttributes(MakeRows(begin, end), true));
-      EXPECT_LE(part.size(),
-                8 + ((end - begin) * (16 + reader.GetMaxAttributeBytes())));
     }
+  }
+  const size_t total_bytes =
+      EncodePartWithAttributes(MakeRows(0, 10), true).size();
+  EXPECT_EQ(*reader.CountPartRows(0, 4 * total_bytes), 10);
+  const size_t first_file_rows = *reader.CountPartRows(0, 0);
+  for (size_t max_bytes = 0; max_bytes < 4 * total_bytes; ++max_bytes) {
+    const size_t row_count = *reader.CountPartRows(0, max_bytes);
+    if (row_count == first_file_rows) continue;
+    EXPECT_LE(EncodePartWithAttributes(MakeRows(0, row_count), true).size(),
+              max_bytes);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "client/backup_format.h"
 
+#include <algorithm>
+
 #include "api/http/attribute_decoding.h"
 #include "formats/import_part.h"
 
@@ -23,6 +25,18 @@ absl::StatusOr<RowBatch> DecodeBackupPart(std::string_view part,
   return absl::DataLossError(
       absl::StrFormat("a part has dimension %d, expected %d as in the settings",
                       rows.dimension, dimension));
+}
+
+size_t MeasurePartBytes(const RowBatch& rows, size_t encoded_bytes) {
+  // Covers the length of a record, or the JSON of a row without attributes.
+  constexpr size_t kRowOverheadBytes = 5;
+  size_t decoded_bytes =
+      (rows.values.size() * sizeof(float)) + (rows.ids.size() * sizeof(RowId));
+  for (const std::string& record : rows.attribute_records) {
+    decoded_bytes += record.size();
+  }
+  return std::max(encoded_bytes, decoded_bytes) +
+         (rows.ids.size() * kRowOverheadBytes);
 }
 
 void AppendBackupRows(const RowBatch& part, size_t begin, size_t count,

@@ -43,6 +43,11 @@ absl::StatusOr<RowBatch> DecodeBackupPart(std::string_view part,
                                           const BackupSequence& sequence,
                                           size_t dimension);
 
+// Returns a bound on what `rows`, which were decoded from `encoded_bytes`, add
+// to an import part. A node also limits the part's size in its own encoding, in
+// which an array is up to five times larger.
+size_t MeasurePartBytes(const RowBatch& rows, size_t encoded_bytes);
+
 // Appends the rows [`begin`, `begin` + `count`) of `part` to `rows`.
 void AppendBackupRows(const RowBatch& part, size_t begin, size_t count,
                       RowBatch& rows);

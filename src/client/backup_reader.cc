@@ -4,7 +4,6 @@
 #include <mutex>
 #include <sstream>
 
-#include "api/http/response_encoding.h"
 #include "base/quoted_text.h"
 #include "base/resource_limits.h"
 #include "base/sha256.h"
@@ -28,17 +27,6 @@ absl::Status VerifyChecksum(const OpenedBackup& backup, const std::string& name,
       "%s is corrupt: its checksum is '%s', expected %s as in %s",
       (backup.directory / name).string(), checksum, QuoteText(expected->second),
       kBackupChecksumsName));
-}
-
-size_t MeasureMaxAttributeBytes(const RowBatch& rows) {
-  // A comma, or the brackets around an array of one row.
-  constexpr size_t kMaxSeparatorBytes = 2;
-  size_t byte_count = 0;
-  for (const std::string& record : rows.attribute_records) {
-    byte_count = std::max(byte_count,
-                          EncodeAttributes(record).size() + kMaxSeparatorBytes);
-  }
-  return byte_count;
 }
 
 class BackupDirectorySource final : public BackupSource {
@@ -138,13 +126,13 @@ absl::StatusOr<BackupRowReader> BackupRowReader::Open(
   ParallelFor(executor, reader.byte_counts_.size(), [&](size_t index) {
     if (const std::scoped_lock lock(mutex); !status.ok()) return;
     const absl::StatusOr<RowBatch> rows = reader.ReadFile(index);
-    const size_t attribute_bytes =
-        rows.ok() ? MeasureMaxAttributeBytes(*rows) : 0;
+    if (rows.ok()) {
+      reader.part_byte_counts_[index] =
+          MeasurePartBytes(*rows, reader.byte_counts_[index]);
+    }
     const std::scoped_lock lock(mutex);
     status.Update(rows.status());
     if (!rows.ok()) return;
-    reader.max_attribute_bytes_ =
-        std::max(reader.max_attribute_bytes_, attribute_bytes);
     verified_row_count += rows->ids.size();
     report_progress(absl::StrFormat("verified %d of %d %s", verified_row_count,
                                     reader.GetRowCount(), sequence.name));
@@ -164,6 +152,22 @@ BackupRowReader::BackupRowReader(const OpenedBackup& backup,
     row_offsets_.push_back(row_offsets_.back() +
                            GetCountField(file, "row_count"));
   }
+  part_byte_counts_.resize(byte_counts_.size());
+}
+
+size_t BackupRowReader::FindFileIndex(uint64_t row) const {
+  return std::ranges::upper_bound(row_offsets_, row) - row_offsets_.begin() - 1;
+}
+
+absl::StatusOr<size_t> BackupRowReader::CountPartRows(uint64_t begin,
+                                                      size_t max_bytes) const {
+  size_t index = FindFileIndex(begin);
+  size_t byte_count = part_byte_counts_[index++];
+  while (index < part_byte_counts_.size() &&
+         byte_count + part_byte_counts_[index] <= max_bytes) {
+    byte_count += part_byte_counts_[index++];
+  }
+  return row_offsets_[index] - begin;
 }
 
 absl::StatusOr<RowBatch> BackupRowReader::ReadRows(uint64_t begin,
@@ -171,8 +175,7 @@ absl::StatusOr<RowBatch> BackupRowReader::ReadRows(uint64_t begin,
   RowBatch rows{.dimension = dimension_};
   rows.values.reserve(count * dimension_);
   for (uint64_t row = begin; row < begin + count;) {
-    const size_t index =
-        std::ranges::upper_bound(row_offsets_, row) - row_offsets_.begin() - 1;
+    const size_t index = FindFileIndex(row);
     SIVF_ASSIGN_OR_RETURN(const RowBatch file, ReadFile(index));
     const uint64_t end = std::min(begin + count, row_offsets_[index + 1]);
     AppendBackupRows(file, row - row_offsets_[index], end - row, rows);

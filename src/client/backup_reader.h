@@ -44,13 +44,16 @@ class BackupRowReader final : public RowReader {
 
   size_t GetDimension() const override { return dimension_; }
   uint64_t GetRowCount() const override { return row_offsets_.back(); }
-  size_t GetMaxAttributeBytes() const override { return max_attribute_bytes_; }
+  bool IsChunked() const override { return true; }
+  absl::StatusOr<size_t> CountPartRows(uint64_t begin,
+                                       size_t max_bytes) const override;
   absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
                                     size_t count) const override;
 
  private:
   BackupRowReader(const OpenedBackup& backup, const BackupSequence& sequence);
 
+  size_t FindFileIndex(uint64_t row) const;
   absl::StatusOr<RowBatch> ReadFile(size_t index) const;
 
   const OpenedBackup* backup_;
@@ -59,7 +62,7 @@ class BackupRowReader final : public RowReader {
   std::vector<uint64_t> byte_counts_;
   // The index of each file's first row, followed by the row count.
   std::vector<uint64_t> row_offsets_ = {0};
-  size_t max_attribute_bytes_ = 0;
+  std::vector<size_t> part_byte_counts_;  // MeasurePartBytes of each file.
 };
 
 }  // namespace sivf

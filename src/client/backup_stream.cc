@@ -4,11 +4,11 @@
 #include <boost/json/serialize.hpp>
 #include <cerrno>
 #include <condition_variable>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <utility>
 
-#include "api/http/attribute_decoding.h"
 #include "base/bytes.h"
 #include "base/sha256.h"
 #include "client/json_fields.h"
@@ -23,8 +23,6 @@ constexpr std::string_view kMagic = "SIVFBAK1";
 constexpr size_t kChecksumBytes = 64;
 // The limit on the body of an import part.
 constexpr uint32_t kMaxRecordBytes = 64 << 20;
-// JSON needs six bytes for a control character.
-constexpr size_t kMaxJsonBytesPerByte = 6;
 
 enum class RecordKind : uint8_t { kManifest = 1, kCentroids, kRows, kEnd };
 
@@ -204,65 +202,94 @@ class CentroidReader final : public RowReader {
 
 class StreamRowReader final : public RowReader {
  public:
-  StreamRowReader(RecordReader& records, size_t dimension, uint64_t row_count,
-                  size_t max_attribute_bytes)
-      : records_(records),
-        dimension_(dimension),
-        row_count_(row_count),
-        max_attribute_bytes_(max_attribute_bytes) {}
+  StreamRowReader(RecordReader& records, size_t dimension, uint64_t row_count)
+      : records_(records), dimension_(dimension), row_count_(row_count) {}
 
   size_t GetDimension() const override { return dimension_; }
   uint64_t GetRowCount() const override { return row_count_; }
-  size_t GetMaxAttributeBytes() const override { return max_attribute_bytes_; }
+  bool IsChunked() const override { return true; }
   bool IsSequential() const override { return true; }
+
+  // Reads ahead by these rows and one chunk.
+  absl::StatusOr<size_t> CountPartRows(uint64_t begin,
+                                       size_t max_bytes) const override {
+    const std::scoped_lock lock(mutex_);
+    size_t index = std::ranges::upper_bound(chunks_, begin, {}, &Chunk::end) -
+                   chunks_.begin();
+    uint64_t end = begin;
+    for (size_t byte_count = 0; end < row_count_; ++index) {
+      if (index == chunks_.size()) SIVF_RETURN_IF_ERROR(BufferNextChunk());
+      byte_count += chunks_[index].part_bytes;
+      if (end > begin && byte_count > max_bytes) break;
+      end = chunks_[index].end;
+    }
+    return end - begin;
+  }
 
   absl::StatusOr<RowBatch> ReadRows(uint64_t begin,
                                     size_t count) const override {
     std::unique_lock lock(mutex_);
     advanced_.wait(lock, [&] { return next_row_ == begin || !status_.ok(); });
     SIVF_RETURN_IF_ERROR(status_);
-    absl::StatusOr<RowBatch> rows = ReadNextRows(count);
-    status_ = rows.status();
+    RowBatch rows{.dimension = dimension_};
+    rows.values.reserve(count * dimension_);
+    while (rows.ids.size() < count) {
+      if (chunks_.empty()) SIVF_RETURN_IF_ERROR(BufferNextChunk());
+      const Chunk& chunk = chunks_.front();
+      const size_t unread_count = chunk.end - next_row_;
+      const size_t copied_count =
+          std::min(count - rows.ids.size(), unread_count);
+      AppendBackupRows(chunk.rows, chunk.rows.ids.size() - unread_count,
+                       copied_count, rows);
+      next_row_ += copied_count;
+      if (next_row_ == chunk.end) chunks_.pop_front();
+    }
     advanced_.notify_all();
     return rows;
   }
 
  private:
-  absl::StatusOr<RowBatch> ReadNextRows(size_t count) const {
-    RowBatch rows{.dimension = dimension_};
-    rows.values.reserve(count * dimension_);
-    while (rows.ids.size() < count) {
-      if (part_offset_ == part_.ids.size()) {
-        SIVF_ASSIGN_OR_RETURN(const auto record, records_.ReadRecord());
-        SIVF_RETURN_IF_ERROR(records_.CheckKind(record, RecordKind::kRows));
-        SIVF_ASSIGN_OR_RETURN(
-            part_, DecodeBackupPart(record.body, kBackupRows, dimension_));
-        part_offset_ = 0;
-      }
-      const size_t copied_count =
-          std::min(count - rows.ids.size(), part_.ids.size() - part_offset_);
-      AppendBackupRows(part_, part_offset_, copied_count, rows);
-      part_offset_ += copied_count;
+  struct Chunk {
+    RowBatch rows;
+    uint64_t end = 0;  // The index after its last row.
+    size_t part_bytes = 0;
+  };
+
+  // An error is permanent, and ends the calls that wait.
+  absl::Status BufferNextChunk() const {
+    if (status_.ok()) status_ = ReadChunk();
+    if (!status_.ok()) advanced_.notify_all();
+    return status_;
+  }
+
+  // The last rows are available only once the end of the stream is verified.
+  absl::Status ReadChunk() const {
+    Chunk chunk;
+    while (chunk.rows.ids.empty()) {
+      SIVF_ASSIGN_OR_RETURN(const auto record, records_.ReadRecord());
+      SIVF_RETURN_IF_ERROR(records_.CheckKind(record, RecordKind::kRows));
+      SIVF_ASSIGN_OR_RETURN(
+          chunk.rows, DecodeBackupPart(record.body, kBackupRows, dimension_));
+      chunk.part_bytes = MeasurePartBytes(chunk.rows, record.body.size());
     }
-    next_row_ += count;
-    if (next_row_ == row_count_) {
-      SIVF_RETURN_IF_ERROR(CheckBackupRowCount(
-          row_count_ + part_.ids.size() - part_offset_, row_count_));
+    chunk.end = decoded_row_count_ += chunk.rows.ids.size();
+    if (chunk.end >= row_count_) {
+      SIVF_RETURN_IF_ERROR(CheckBackupRowCount(chunk.end, row_count_));
       SIVF_RETURN_IF_ERROR(records_.ReadEnd());
     }
-    return rows;
+    chunks_.push_back(std::move(chunk));
+    return absl::OkStatus();
   }
 
   RecordReader& records_;
   const size_t dimension_;
   const uint64_t row_count_;
-  const size_t max_attribute_bytes_;
   mutable std::mutex mutex_;
   mutable std::condition_variable advanced_;
   mutable absl::Status status_;
   mutable uint64_t next_row_ = 0;
-  mutable RowBatch part_;
-  mutable size_t part_offset_ = 0;
+  mutable uint64_t decoded_row_count_ = 0;
+  mutable std::deque<Chunk> chunks_;  // Those that end after `next_row_`.
 };
 
 class BackupStreamSource final : public BackupSource {
@@ -285,20 +312,12 @@ class BackupStreamSource final : public BackupSource {
     report_progress("reading the centroids");
     const json::value& settings = GetField(manifest_, "settings");
     const size_t dimension = GetCountField(settings, "dimension");
-    AttributeSchema schema;
-    if (const json::value& types = GetField(settings, "attributes");
-        !types.is_null()) {
-      SIVF_RETURN_IF_ERROR(
-          DecodeJson(json::serialize(types), MakeSchemaDecoder(schema)));
-    }
     SIVF_ASSIGN_OR_RETURN(RowBatch centroids, ReadCentroids(dimension));
     const uint64_t row_count = GetCountField(manifest_, "row_count");
     if (row_count == 0) SIVF_RETURN_IF_ERROR(records_.ReadEnd());
     return Readers{
         std::make_unique<CentroidReader>(std::move(centroids)),
-        std::make_unique<StreamRowReader>(
-            records_, dimension, row_count,
-            kMaxJsonBytesPerByte * GetMaxDeclaredRecordBytes(schema))};
+        std::make_unique<StreamRowReader>(records_, dimension, row_count)};
   }
 
  private:

@@ -4,6 +4,19 @@
 
 namespace sivf {
 
+size_t ChoosePartBytes(uint64_t vector_bytes, size_t part_index) {
+  // The copies of a small part stay in the cache and reuse freed memory; see
+  // journal/import-speed.md. Every node copies its list of parts for each one,
+  // so a large import uses parts close to the limit on a request's body.
+  constexpr size_t kMinPartBytes = size_t{2} << 20;
+  constexpr size_t kMaxPartBytes = size_t{63} << 20;
+  constexpr size_t kPreferredPartCount = 1024;
+  constexpr size_t kAddedBytesPerPart = size_t{16} << 10;
+  return std::clamp(std::max<size_t>(vector_bytes / kPreferredPartCount,
+                                     part_index * kAddedBytesPerPart),
+                    kMinPartBytes, kMaxPartBytes);
+}
+
 std::vector<PlannedPart> PlanParts(uint64_t row_count,
                                    const PartLimits& limits) {
   // A group is one segment, or as many small ones as fit in a part.

@@ -21,6 +21,11 @@ struct PartLimits {
   size_t endpoint_count = 1;
 };
 
+// Returns the size limit of the part at `part_index`, for rows that have
+// `vector_bytes` without their attributes. It rises with the index, so that
+// rows with large attributes make no more parts than necessary.
+size_t ChoosePartBytes(uint64_t vector_bytes, size_t part_index);
+
 // Divides `row_count` rows into parts. All rows of a segment go to one
 // endpoint, whose node can then build it from local files. The result is in
 // upload order, in which consecutive parts go to different endpoints.

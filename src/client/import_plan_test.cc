@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <map>
 
+#include "metadata/job_edits.h"
+
 namespace sivf {
 namespace {
 
@@ -39,6 +41,19 @@ RC_GTEST_PROP(ImportPlanTest, CoversAllRowsWithOneEndpointPerSegment, ()) {
     }
   }
   RC_ASSERT(row == row_count);
+}
+
+TEST(ImportPlanTest, HalfFullPartsHoldThreeBillionRowsWithAnyAttributes) {
+  constexpr uint64_t kRowCount = 3'000'000'000;
+  for (const auto& [vector_bytes, attribute_bytes] :
+       {std::pair(3080, 0), std::pair(3080, 4096), std::pair(12, 4096)}) {
+    size_t part_count = 0;
+    for (uint64_t row_count = 0; row_count < kRowCount; ++part_count) {
+      row_count += ChoosePartBytes(kRowCount * vector_bytes, part_count) / 2 /
+                   (vector_bytes + attribute_bytes);
+    }
+    EXPECT_LE(part_count, kMaxImportPartCount);
+  }
 }
 
 }  // namespace

@@ -9,9 +9,9 @@
 
 namespace sivf {
 
-// Keeps an import job from expiring while this object exists. It has its own
-// thread, so no slow read or upload delays a renewal. Errors are ignored, since
-// the upload reports one that persists.
+// Keeps an import or a backup from expiring while this object exists. It has
+// its own thread, so no slow input or output delays a renewal. Errors are
+// ignored, since the transfer reports one that persists.
 class ImportRenewer {
  public:
   static constexpr Duration kDefaultInterval = 10s;

@@ -10,7 +10,9 @@
 #include "api/http/response_encoding.h"
 #include "base/async.h"
 #include "base/resource_limits.h"
+#include "base/semaphore.h"
 #include "base/thread_pool.h"
+#include "client/blocked_stream.h"
 #include "client/cluster_client.h"
 #include "client/import_plan.h"
 #include "client/json_fields.h"
@@ -22,13 +24,6 @@ namespace sivf {
 namespace {
 
 namespace json = boost::json;
-
-// The copies of a small part stay in the cache and reuse freed memory; see
-// journal/import-speed.md. Every node copies its list of parts for each one, so
-// a large import uses parts close to the limit on a request's body.
-constexpr size_t kMinPartBytes = size_t{2} << 20;
-constexpr size_t kMaxPartBytes = size_t{63} << 20;
-constexpr size_t kPreferredPartCount = 1024;
 
 // Each upload holds up to three copies of its part: about 800 MiB in all.
 constexpr size_t kMaxConcurrentParts = 16;
@@ -104,7 +99,9 @@ class Importer {
   struct Pass {
     const RowReader& reader;
     Metric metric;
-    bool uploads = false;  // Otherwise the rows are only checked.
+    bool uploads = false;   // Otherwise the rows are only checked.
+    size_t part_bytes = 0;  // Of the latest planned part.
+    // Those of a chunked reader are planned during the pass.
     std::vector<PlannedPart> parts;
     size_t next_position = 0;
     uint64_t finished_row_count = 0;
@@ -236,6 +233,10 @@ class Importer {
     if (!absl::IsNotFound(existing.status()) || settings_.check_collection) {
       SIVF_CO_RETURN_IF_ERROR(existing.status());
       SIVF_CO_ASSIGN_OR_RETURN(target, CheckCollection(*existing));
+      // A restore's job would make another collection of the name refuse reads.
+      if (settings_.check_collection) {
+        SIVF_CO_RETURN_IF_ERROR(settings_.check_collection(*existing));
+      }
       SIVF_CO_RETURN_IF_ERROR(
           co_await OpenJob(/*was_collection_absent=*/false));
       if (settings_.check_collection) {
@@ -282,15 +283,40 @@ class Importer {
     co_return AddContext(response.status(), "PUT " + path);
   }
 
-  Task<absl::Status> ProcessRemainingParts(Pass& pass) {
-    while (pass.next_position < pass.parts.size()) {
-      const PlannedPart part = pass.parts[pass.next_position++];
-      const absl::Status status = co_await ProcessPart(pass, part);
+  // Yields nothing once all parts are taken.
+  Task<absl::StatusOr<std::optional<PlannedPart>>> TakeNextPart(Pass& pass) {
+    const Semaphore::Permit permit = co_await planning_slot_.Acquire();
+    const RowReader& reader = pass.reader;
+    const uint64_t begin = pass.parts.empty() ? 0
+                                              : pass.parts.back().row_begin +
+                                                    pass.parts.back().row_count;
+    if (reader.IsChunked() && begin < reader.GetRowCount()) {
+      const auto index = static_cast<uint32_t>(pass.parts.size());
+      pass.part_bytes =
+          ChoosePartBytes(reader.GetRowCount() * reader.GetRowBytes(), index);
+      SIVF_CO_ASSIGN_OR_RETURN(
+          const size_t row_count, co_await RunOn(loop_, read_pool_, [&] {
+            return reader.CountPartRows(begin, pass.part_bytes);
+          }));
+      pass.parts.push_back(
+          {index, begin, row_count, index % client_->GetEndpointCount()});
+    }
+    if (pass.next_position == pass.parts.size()) co_return std::nullopt;
+    co_return pass.parts[pass.next_position++];
+  }
+
+  // The tasks with a high `task_index` end when the parts grow.
+  Task<absl::Status> ProcessRemainingParts(Pass& pass, size_t task_index) {
+    while (task_index < kMaxConcurrentBytes / pass.part_bytes) {
+      const auto next = co_await TakeNextPart(pass);
+      if (next.ok() && !next->has_value()) break;
+      absl::Status status = next.status();
+      if (next.ok()) status = co_await ProcessPart(pass, **next);
       if (!status.ok()) {
         Finish(status);
         co_return status;
       }
-      pass.finished_row_count += part.row_count;
+      pass.finished_row_count += (*next)->row_count;
       ReportProgress(absl::StrFormat(
           "%s %d of %d %s", pass.uploads ? "uploaded" : "checked",
           pass.finished_row_count, pass.reader.GetRowCount(),
@@ -304,23 +330,19 @@ class Importer {
                                            TargetCollection target,
                                            bool uploads) {
     if (reader == nullptr) co_return 0;
-    const size_t row_bytes = (reader->GetDimension() * sizeof(float)) +
-                             sizeof(RowId) + reader->GetMaxAttributeBytes();
-    const size_t part_bytes =
-        std::clamp(reader->GetRowCount() * row_bytes / kPreferredPartCount,
-                   kMinPartBytes, kMaxPartBytes);
+    const size_t row_bytes = reader->GetRowBytes();
     const std::optional<ImportShare>& share = settings_.share;
-    Pass pass{
-        *reader, target.metric, uploads,
-        PlanParts(reader->GetRowCount(),
-                  {.max_part_rows = part_bytes / row_bytes,
-                   .segment_rows = target.segment_rows,
-                   .endpoint_count = share ? share->process_count
-                                           : client_->GetEndpointCount()})};
-    const size_t part_count = pass.parts.size();
-    if (reader->IsSequential()) {
-      std::ranges::sort(pass.parts, {}, &PlannedPart::row_begin);
+    Pass pass{*reader, target.metric, uploads,
+              ChoosePartBytes(reader->GetRowCount() * row_bytes, 0)};
+    if (!reader->IsChunked()) {
+      pass.parts =
+          PlanParts(reader->GetRowCount(),
+                    {.max_part_rows = pass.part_bytes / row_bytes,
+                     .segment_rows = target.segment_rows,
+                     .endpoint_count = share ? share->process_count
+                                             : client_->GetEndpointCount()});
     }
+    const size_t planned_count = pass.parts.size();
     if (share.has_value()) {
       std::erase_if(pass.parts, [&](const PlannedPart& part) {
         return part.endpoint_index != share->process_index;
@@ -328,15 +350,14 @@ class Importer {
       for (PlannedPart& part : pass.parts) part.endpoint_index = 0;
     }
     std::vector<Task<absl::Status>> tasks;
-    while (tasks.size() <
-           std::min(kMaxConcurrentParts, kMaxConcurrentBytes / part_bytes)) {
-      tasks.push_back(ProcessRemainingParts(pass));
+    while (tasks.size() < kMaxConcurrentParts) {
+      tasks.push_back(ProcessRemainingParts(pass, tasks.size()));
     }
     for (const absl::Status& status :
          co_await WaitForAll(loop_, std::move(tasks))) {
       SIVF_CO_RETURN_IF_ERROR(status);
     }
-    co_return part_count;
+    co_return std::max(planned_count, pass.parts.size());
   }
 
   Task<absl::Status> WaitForJob() {
@@ -396,6 +417,7 @@ class Importer {
   std::optional<ImportRenewer> renewer_;
   std::optional<absl::Status> result_;
   AsioEventLoop loop_;
+  Semaphore planning_slot_{loop_, 1};
   std::unique_ptr<ClusterClient> client_;
   ThreadPool
       read_pool_;  // Last, because its closures refer to the loop's tasks.
@@ -415,6 +437,25 @@ Task<absl::StatusOr<std::string>> CancelJob(AsioEventLoop& loop,
       const json::value job,
       co_await client->Call({"GET", job_path}, deadline, kShortAttempts));
   co_return GetStringField(job, "state");
+}
+
+// Returns the outcome of an import that has stopped with `status`.
+absl::Status CancelFailedImport(const ClusterEndpoints& endpoints,
+                                const std::string& job_id,
+                                const absl::Status& status) {
+  const std::string job_path = MakeJobPath(job_id);
+  AsioEventLoop loop;
+  const absl::StatusOr<std::string> state =
+      loop.RunTask(CancelJob(loop, endpoints, job_path));
+  // The job can publish its rows just before the cancellation arrives.
+  if (state.ok() && *state == "succeeded") return absl::OkStatus();
+  return {status.code(),
+          state.ok()
+              ? absl::StrFormat("%s; no row was imported", GetMessage(status))
+              : absl::StrFormat("%s; the job could not be cancelled (%s), so "
+                                "check its outcome with GET %s",
+                                GetMessage(status), GetMessage(state.status()),
+                                job_path)};
 }
 
 }  // namespace
@@ -467,22 +508,13 @@ absl::Status ImportRows(const ClusterEndpoints& endpoints,
   auto importer = std::make_unique<Importer>(rows, settings);
   absl::Status status = importer->Run(endpoints, &Importer::Import);
   const std::string job_id = importer->GetJobId();
-  importer.reset();
-  if (status.ok() || job_id.empty()) return status;
-  const std::string job_path = MakeJobPath(job_id);
-
-  AsioEventLoop loop;
-  const absl::StatusOr<std::string> state =
-      loop.RunTask(CancelJob(loop, endpoints, job_path));
-  // The job can publish its rows just before the cancellation arrives.
-  if (state.ok() && *state == "succeeded") return absl::OkStatus();
-  return {status.code(),
-          state.ok()
-              ? absl::StrFormat("%s; no row was imported", GetMessage(status))
-              : absl::StrFormat("%s; the job could not be cancelled (%s), so "
-                                "check its outcome with GET %s",
-                                GetMessage(status), GetMessage(state.status()),
-                                job_path)};
+  if (!status.ok() && !job_id.empty()) {
+    status = CancelFailedImport(endpoints, job_id, status);
+  }
+  if (!status.ok() && rows.IsSequential()) {
+    JoinThreadsOrExit([&] { importer.reset(); }, status);
+  }
+  return status;
 }
 
 }  // namespace sivf

@@ -11,6 +11,7 @@
 #include "absl/strings/str_join.h"
 #include "api/http/response_encoding.h"
 #include "attributes/record.h"
+#include "attributes/schema.h"
 #include "base/crc32c.h"
 #include "client/backup_writer.h"
 #include "client/json_fields.h"
@@ -95,6 +96,16 @@ absl::Status VisitLiveRows(const LiveSegment& live,
   return absl::OkStatus();
 }
 
+absl::Status DeclareMissingAttributes(std::string_view record,
+                                      AttributeSchema& schema) {
+  while (const std::optional<Attribute> attribute = TakeAttribute(record)) {
+    if (FindAttributeField(schema, attribute->name).ok()) continue;
+    SIVF_RETURN_IF_ERROR(DeclareAttribute(
+        attribute->name, kAttributeTypeNames[attribute->type], schema));
+  }
+  return absl::OkStatus();
+}
+
 class Exporter {
  public:
   Exporter(FileSystem& file_system, const ExportSettings& settings)
@@ -109,7 +120,9 @@ class Exporter {
         BackupWriter::Create(file_system_, settings_.output_directory));
     BackupDescription backup{.snapshot_version = snapshot.index,
                              .settings = snapshot.manifest->settings()};
-    SIVF_ASSIGN_OR_RETURN(backup.row_count, WriteRows(snapshot, *writer));
+    SIVF_ASSIGN_OR_RETURN(
+        backup.row_count,
+        WriteRows(snapshot, *writer, *backup.settings.mutable_attributes()));
     SIVF_ASSIGN_OR_RETURN(backup.trained_row_count,
                           WriteCentroids(*snapshot.manifest, *writer));
     if (!missing_.empty() && !settings_.allows_partial) {
@@ -336,14 +349,23 @@ class Exporter {
     return absl::OkStatus();
   }
 
+  // Also declares the rows' attributes in `schema`, which without the log lacks
+  // those that were added after the collection's creation.
   absl::StatusOr<uint64_t> WriteRows(const Snapshot& snapshot,
-                                     BackupWriter& writer) {
+                                     BackupWriter& writer,
+                                     AttributeSchema& schema) {
     PartWriter rows(writer, kBackupRows,
                     snapshot.manifest->settings().dimension());
-    const RowVisitor append = std::bind_front(&PartWriter::AppendRow, &rows);
+    absl::Status schema_status;
+    const RowVisitor append = [&](RowId id, std::span<const float> vector,
+                                  std::string_view record) {
+      schema_status.Update(DeclareMissingAttributes(record, schema));
+      rows.AppendRow(id, vector, record);
+    };
     SIVF_RETURN_IF_ERROR(snapshot.index == 0
                              ? VisitUnlistedRows(append)
                              : VisitSnapshotRows(snapshot, append));
+    SIVF_RETURN_IF_ERROR(schema_status);
     return rows.Finish();
   }
 

@@ -14,6 +14,7 @@
 #include "client/session_calls.h"
 #include "metadata/manifest.h"
 #include "rpc/asio_event_loop.h"
+#include "service/service.h"
 
 namespace sivf {
 namespace {
@@ -202,7 +203,10 @@ absl::StatusOr<BackupSummary> RestoreCollection(
   }
   const absl::StatusOr<BackupSource::Readers> readers = PrepareImport(
       endpoints, settings, backup, collection_path, exists, job_id);
-  const bool has_model = readers.ok() && readers->centroids->GetRowCount() > 0;
+  // Release 0.4.0 accepted more centroids than a model may have.
+  const bool has_model = readers.ok() &&
+                         readers->centroids->GetRowCount() > 0 &&
+                         readers->centroids->GetRowCount() <= kMaxListCount;
   if (readers.ok() && !backup.IsEmpty()) {
     // Every search scans all rows of a collection without a model, as it does
     // with one list. A model of one row is outgrown at the size at which the

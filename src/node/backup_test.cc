@@ -187,6 +187,21 @@ TEST_F(BackupJobTest, ReadsItsSnapshotAfterRetrainingAndLossOfNode) {
   EXPECT_EQ(model->GetFingerprint(), fingerprint);
 }
 
+TEST_F(BackupJobTest, RestartedHoldersServeTheReplacedSegmentsOfTheirPins) {
+  const RowsById expected_rows = collection_.GetExpectedRows();
+  ASSERT_OK_AND_ASSIGN(const BackupDescription backup, StartBackup());
+  ReplaceAllSegments();
+  for (size_t index = 0; index < nodes_.GetNodeCount(); ++index) {
+    ASSERT_OK(collection_.Call(&Service::RenewJob, backup.job_id));
+    nodes_.CrashNode(index);
+    nodes_.StartNode(index);
+    ASSERT_TRUE(nodes_.WaitUntilReady());
+  }
+
+  ASSERT_OK_AND_ASSIGN(const RowsById rows, ReadAllParts(backup));
+  EXPECT_TRUE(rows == expected_rows);
+}
+
 TEST_F(BackupJobTest, LastsWhilePartsAreRequestedAndThenFreesItsFiles) {
   ASSERT_OK_AND_ASSIGN(const BackupDescription backup, StartBackup());
   ReplaceAllSegments();

@@ -1,5 +1,5 @@
-// Updates and writes by filter under random faults, beside imports and
-// maintenance. One client writes, and compares each read with its model.
+// Updates and writes by filter under random faults, beside imports, restores
+// and maintenance. One client writes, and compares each read with its model.
 // SIVF_FIRST_SEED=<seed> SIVF_SEED_COUNT=1 replays a seed.
 
 #include <map>
@@ -18,6 +18,7 @@ namespace sivf {
 namespace {
 
 constexpr uint64_t kDefaultSeedCount = 100;
+constexpr uint64_t kRestoreSeedCount = 60;
 constexpr int kFaultCount = 8;
 constexpr const char* kName = SimulatedDeployment::kCollectionName;
 constexpr size_t kDimension = 2;
@@ -78,12 +79,13 @@ NodeOptions MakeOptions(uint64_t seed) {
 class EditRun {
  public:
   EditRun(uint64_t seed, SimulationCoverage& coverage)
-      : nodes_(seed, 3 + (seed % 3), MakeOptions(seed), coverage) {}
+      : seed_(seed),
+        nodes_(seed, 3 + (seed % 3), MakeOptions(seed), coverage) {}
 
   // Destroys the clients' tasks before the clients.
   ~EditRun() { nodes_.GetLoop().Terminate(); }
 
-  void Run() {
+  void Run(bool is_restored = false) {
     proto::CollectionSettings settings;
     settings.set_dimension(kDimension);
     *settings.mutable_attributes() = MakeSchema({{"color", "integer"}});
@@ -91,6 +93,7 @@ class EditRun {
     settings.set_segment_rows(8);
     settings.set_auto_compaction(true);
     nodes_.CreateCollection(settings);
+    if (is_restored) StartRestoring();
     caller_.StartClient(RunWriter());
     caller_.StartClient(RunOperator());
     faults_.RunFaults(kFaultCount);
@@ -112,6 +115,11 @@ class EditRun {
     bool is_committed = false;
   };
 
+  struct Backup {
+    Colors uploaded_rows;
+    Colors rows;  // With the writes since the first restore began.
+  };
+
   int64_t ChooseColor() {
     return static_cast<int64_t>(random_.GenerateIndex(kValueCount));
   }
@@ -126,8 +134,10 @@ class EditRun {
   }
 
   std::vector<Colors*> ListModels() {
-    if (import_.has_value()) return {&rows_, &import_->rows};
-    return {&rows_};
+    std::vector<Colors*> models = {&rows_};
+    if (import_.has_value()) models.push_back(&import_->rows);
+    for (Backup& backup : backups_) models.push_back(&backup.rows);
+    return models;
   }
 
   WriteIdentity CreateIdentity() { return {session_id_, ++write_count_}; }
@@ -190,6 +200,7 @@ class EditRun {
       });
     }
     std::erase_if(rows_, is_match);
+    for (Backup& backup : backups_) std::erase_if(backup.rows, is_match);
     return SendEdit({.filter = MakeColorFilter(color)},
                     import_.has_value() ? "deletes by filter during an import"
                                         : "deletes by filter");
@@ -219,17 +230,109 @@ class EditRun {
     if (std::exchange(import.is_committed, true)) {
       if (co_await caller_.WaitForJob(job_id)) {
         rows_ = GetPublishedRows();
+        for (Backup& backup : backups_) {
+          std::erase_if(backup.rows, [&](const auto& row) {
+            return import.uploaded_rows.contains(row.first);
+          });
+          nodes_.CountCoverage("imports during a restore");
+        }
         nodes_.CountCoverage("imports");
       }
       import_.reset();
       co_return;
     }
-    const ImportPart part{job_id, 0, false, MakeRows(import.uploaded_rows)};
+    co_await UploadAndCommit(job_id, import.uploaded_rows);
+  }
+
+  Task<> UploadAndCommit(std::string job_id, Colors rows) {
+    const ImportPart part{job_id, 0, false, MakeRows(rows)};
     co_await SendJobRequest(
         [part](Service& service) { return service.AddImportPart(part); });
     co_await SendJobRequest([job_id](Service& service) {
       return service.CommitImport(job_id, {.part_count = 1});
     });
+  }
+
+  static ImportConditions MakeRestoreConditions(size_t backup_index) {
+    return {.restore_token = std::to_string(backup_index),
+            .idle_timeout_ms = 2000};
+  }
+
+  // The first job precedes all writes and faults, and is left to expire.
+  void StartRestoring() {
+    for (int i = 0; i < 2; ++i) {
+      const Colors colors = ChooseRows(3 * kRowCount);
+      backups_.push_back({colors, colors});
+    }
+    ASSERT_OK(nodes_.Call(0, &Service::StartConditionalImport, kName,
+                          MakeRestoreConditions(0)));
+    caller_.StartClient(RunRestores());
+  }
+
+  // While a job of the same backup is open, this waits for its expiry.
+  Task<std::string> SubmitRestore(size_t backup_index) {
+    return caller_.CallUntilSuccess<std::string>(
+        [backup_index](Service& service, MonotonicTime) {
+          return service.StartConditionalImport(
+              kName, MakeRestoreConditions(backup_index));
+        });
+  }
+
+  Task<> FailRestore(bool is_cancelled) {
+    const std::string job_id =
+        co_await SubmitRestore(random_.GenerateIndex(backups_.size()));
+    if (is_cancelled) {
+      co_await SendJobRequest(
+          [job_id](Service& service) { return service.CancelJob(job_id); });
+    }
+    EXPECT_FALSE(co_await caller_.WaitForJob(job_id));
+    nodes_.CountCoverage(is_cancelled ? "cancelled restores"
+                                      : "expired restores");
+  }
+
+  // Commits the restores of one or both backups. Any of them may also fail
+  // through a fault, or be cancelled while it runs.
+  Task<> CommitRestores() {
+    std::map<size_t, std::string> job_ids;
+    const size_t first_index = random_.GenerateIndex(backups_.size());
+    for (size_t offset = 0; offset <= seed_ % 2; ++offset) {
+      const size_t index = (first_index + offset) % backups_.size();
+      const std::string job_id = co_await SubmitRestore(index);
+      job_ids[index] = job_id;
+    }
+    has_committed_restore_ = true;
+    for (const auto& [index, job_id] : job_ids) {
+      co_await UploadAndCommit(job_id, backups_[index].uploaded_rows);
+      if (random_.GenerateBool(0.7)) continue;
+      co_await SendJobRequest(
+          [id = job_id](Service& service) { return service.CancelJob(id); });
+    }
+    std::vector<size_t> published_indexes;
+    for (const auto& [index, job_id] : job_ids) {
+      if (co_await caller_.WaitForJob(job_id)) {
+        published_indexes.push_back(index);
+      }
+    }
+    has_committed_restore_ = false;
+    if (published_indexes.empty()) co_return;
+    EXPECT_EQ(published_indexes.size(), 1);
+    nodes_.CountCoverage(job_ids.size() > 1 ? "competing restores"
+                                            : "single restores");
+    rows_.merge(backups_[published_indexes.front()].rows);
+    backups_.clear();
+  }
+
+  Task<> RunRestores() {
+    // Any six consecutive seeds have each combination with CommitRestores.
+    const uint64_t failure_kind = seed_ / 2 % 3;
+    if (failure_kind > 0) co_await FailRestore(failure_kind == 1);
+    while (!backups_.empty()) {
+      if (random_.GenerateBool(0.3)) {
+        co_await FailRestore(random_.GenerateBool());
+      } else {
+        co_await CommitRestores();
+      }
+    }
   }
 
   bool MayBePublished() const {
@@ -251,6 +354,10 @@ class EditRun {
       });
       return rows;
     };
+    if (!backups_.empty()) {
+      EXPECT_TRUE(has_committed_restore_) << "a restoring collection was read";
+      return;
+    }
     nodes_.CountCoverage("reads");
     if (MayBePublished() && actual == select_matches(GetPublishedRows()))
       return;
@@ -305,8 +412,12 @@ class EditRun {
     if (choice < 3) return UpsertOrDeleteRows();
     if (choice < 6) return UpdateByIds();
     if (choice < 8) return UpdateByFilter();
-    // The effect of a delete depends on whether the import is published.
-    if (choice == 8 && !MayBePublished()) return DeleteByFilter();
+    // The effect of a delete depends on whether the import is published, and
+    // its effect on that import on whether a restore is.
+    if (choice == 8 && !MayBePublished() &&
+        (backups_.empty() || !import_.has_value())) {
+      return DeleteByFilter();
+    }
     return AdvanceImport();
   }
 
@@ -337,6 +448,7 @@ class EditRun {
     }
   }
 
+  const uint64_t seed_;
   SimulatedDeployment nodes_;
   Random& random_ = nodes_.GetRandom();
   SimulatedCaller caller_{nodes_};
@@ -345,6 +457,8 @@ class EditRun {
   uint64_t write_count_ = 0;
   Colors rows_;
   std::optional<Import> import_;
+  std::vector<Backup> backups_;  // Empty unless the collection is restoring.
+  bool has_committed_restore_ = false;
 };
 
 // The parameter is the shard index.
@@ -363,6 +477,18 @@ TEST_P(EditSimulationTest, ReadsEqualTheModelUnderRandomFaults) {
       coverage, is_full_run,
       {"updates by ID", "updates by filter", "deletes by filter",
        "deletes by filter during an import", "imports", "jobs", "reads"});
+}
+
+TEST_P(EditSimulationTest, WritesWinOverRepeatedAndCompetingRestores) {
+  SimulationCoverage coverage;
+  const bool is_full_run = RunSeeds(
+      kRestoreSeedCount, GetParam(), [&](uint64_t seed, bool is_verbose) {
+        SetMinimumSeverity(is_verbose ? Severity::kInfo : Severity::kFatal);
+        EditRun(seed, coverage).Run(/*is_restored=*/true);
+      });
+  CheckCoverage(coverage, is_full_run,
+                {"cancelled restores", "expired restores", "single restores",
+                 "competing restores", "imports during a restore", "reads"});
 }
 
 }  // namespace

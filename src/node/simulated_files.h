@@ -77,10 +77,13 @@ inline FileAudit AuditFiles(SimulatedNodes& nodes, size_t node_index,
     expect_file(segment.file());
     if (segment.has_delete_bitmap()) expect_file(segment.delete_bitmap());
   }
+  // A job that continues a record shares its files.
+  std::set<FileKey> record_keys;
   for (const proto::Job& job : manifest.jobs()) {
     for (const proto::ImportRecordFile& info : job.import_record().files()) {
       if (std::ranges::count(info.node_ids(),
-                             nodes.GetMachineNodeId(node_index)) > 0) {
+                             nodes.GetMachineNodeId(node_index)) > 0 &&
+          record_keys.insert(GetFileKey(info.file())).second) {
         expect_file(info.file());
       }
     }

@@ -9,6 +9,7 @@
 
 #include "absl/strings/str_join.h"
 #include "controller/policy/training_policy.h"
+#include "controller/procedures/train.h"
 #include "controller/steps/bitmap_step.h"
 #include "controller/steps/build_step.h"
 #include "controller/steps/planning.h"
@@ -103,6 +104,17 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> ChooseModel(
     model->set_has_imported_centroids(has_centroids);
   }
   co_return model;
+}
+
+// The writes during a restore may have trained a model, which must not displace
+// the backup's.
+bool IsRestoreBesideOtherModel(const proto::Job& job,
+                               const proto::ModelInfo& model,
+                               const proto::Manifest& manifest) {
+  return !job.restore_token().empty() && !job.centroid_parts().empty() &&
+         std::ranges::any_of(manifest.models(), [&](const auto& other) {
+           return other.fingerprint() != model.fingerprint();
+         });
 }
 
 bool OverlapsAnySegment(const proto::SegmentInfo& segment,
@@ -355,6 +367,9 @@ Task<absl::Status> ImportRows(const Scope& job_scope, const proto::Job& job) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto model,
                            co_await ChooseModel(part_scope, job));
   if (!model.has_value()) co_return absl::OkStatus();
+  if (IsRestoreBesideOtherModel(job, *model, *term.GetManifest())) {
+    SIVF_CO_RETURN_IF_ERROR(co_await ReplaceModels(scope, *model));
+  }
 
   const PartSummary parts = co_await RunPlanning(
       term, job.parts_size(), [&] { return SummarizeParts(job.parts()); });

@@ -110,15 +110,25 @@ class Retraining {
   Retraining(const Scope& job, ShardPlan plan, SegmentId max_source_id)
       : job_(job), plan_(std::move(plan)), max_source_id_(max_source_id) {}
 
+  Task<absl::Status> RewriteSources() {
+    co_return co_await runner_.RunSteps(
+        [&](const proto::Manifest& manifest) { return FindSources(manifest); },
+        [&](const Transaction& transaction, const std::vector<Segments>&) {
+          return RunStep(transaction);
+        });
+  }
+
+  Task<absl::Status> RewriteWithoutPublishing() {
+    SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
+                             co_await LockForJob(job_, {.tail = true}));
+    // No later flush adds a segment of an old model.
+    SIVF_CO_RETURN_IF_ERROR(co_await transaction->Commit(MakeEdit()));
+    co_return co_await RewriteSources();
+  }
+
   Task<absl::Status> RewriteAndPublish(bool is_resumed) {
     while (true) {
-      SIVF_CO_RETURN_IF_ERROR(co_await runner_.RunSteps(
-          [&](const proto::Manifest& manifest) {
-            return FindSources(manifest);
-          },
-          [&](const Transaction& transaction, const std::vector<Segments>&) {
-            return RunStep(transaction);
-          }));
+      SIVF_CO_RETURN_IF_ERROR(co_await RewriteSources());
       // The lock ends a flush that may still add a segment of an old model.
       SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                                co_await LockForJob(job_, {.tail = true}));
@@ -258,6 +268,14 @@ Task<absl::Status> ResumeRetraining(const Scope& job) {
 }
 
 }  // namespace
+
+Task<absl::Status> ReplaceModels(const Scope& job,
+                                 const proto::ModelInfo& model) {
+  const SegmentReservation reservation(
+      job.term, job.term.GetManifest()->last_segment_id());
+  Retraining retraining(job, ShardPlan{model}, /*max_source_id=*/0);
+  co_return co_await retraining.RewriteWithoutPublishing();
+}
 
 Task<absl::Status> TrainCollection(const Scope& job, uint32_t list_count) {
   const auto manifest = job.term.GetManifest();

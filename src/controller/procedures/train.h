@@ -11,4 +11,9 @@ namespace sivf {
 // `list_count` of 0 selects the collection's.
 Task<absl::Status> TrainCollection(const Scope& job, uint32_t list_count);
 
+// Makes `model` current, without shards, and rewrites the segments of all other
+// models, in steps. Does not publish the job.
+Task<absl::Status> ReplaceModels(const Scope& job,
+                                 const proto::ModelInfo& model);
+
 }  // namespace sivf

@@ -93,6 +93,23 @@ Task<absl::Status> CheckReplay(const NodeContext& context,
   });
 }
 
+// Yields InvalidArgument if an import has more centroids than a model may have.
+Task<absl::Status> CheckCentroidCount(Collection& collection, LogIndex job_id,
+                                      MonotonicTime deadline) {
+  SIVF_CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
+                           co_await collection.GetFreshSnapshot(deadline));
+  const proto::Job* job = FindJob(*snapshot.manifest, job_id);
+  if (job == nullptr) co_return absl::OkStatus();
+  uint64_t count = 0;
+  for (const proto::ImportPartInfo& part : job->centroid_parts()) {
+    count += part.row_count();
+  }
+  if (count <= kMaxListCount) co_return absl::OkStatus();
+  co_return absl::InvalidArgumentError(
+      absl::StrFormat("the centroid parts hold %d rows, expected at most %d",
+                      count, kMaxListCount));
+}
+
 // Also describes the rows in `info`. If a row exceeds kMaxAttributeRecordBytes
 // and the schema does not cover it, sets `raised_schema` to one that does.
 absl::StatusOr<proto::Rows> EncodePart(
@@ -308,6 +325,10 @@ Task<absl::Status> Coordinator::CommitImport(std::string job_id,
   const MonotonicTime deadline = GetRequestDeadline();
   SIVF_CO_ASSIGN_OR_RETURN(const JobReference job,
                            co_await ResolveJob(job_id, deadline));
+  if (options.centroid_part_count > 0) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await CheckCentroidCount(*job.collection, job.job_id, deadline));
+  }
   proto::Command command;
   command.mutable_commit_import()->set_job_id(job.job_id);
   proto::ImportOptions& encoded =

@@ -46,6 +46,29 @@ Task<absl::StatusOr<RowChunk>> ReadLocalPartRows(
   co_return chunk;
 }
 
+// Loads or repairs the files of `info` if a backup has pinned them on this
+// node. The reconciler does so only for the latest manifest.
+Task<absl::Status> LoadPinnedSegment(const TaskContext& task,
+                                     const proto::SegmentInfo& info) {
+  if (!IsHolder(info, task.context.node.node_id)) co_return absl::OkStatus();
+  const auto has_files = [&](const proto::SegmentInfo& segment) {
+    return GetFileKey(segment.file()) == GetFileKey(info.file()) &&
+           GetFileKey(segment.delete_bitmap()) ==
+               GetFileKey(info.delete_bitmap()) &&
+           IsHolder(segment, task.context.node.node_id);
+  };
+  for (const auto& [job_id, pin] : task.context.collection->GetPins()) {
+    const auto manifest = pin.manifest;
+    const auto segment = std::ranges::find_if(manifest->segments(), has_files);
+    if (segment == manifest->segments().end()) continue;
+    Throttle throttle = task.MakeThrottle();
+    co_return (
+        co_await task.context.cache.LoadSegment(*segment, *manifest, throttle))
+        .status();
+  }
+  co_return absl::OkStatus();
+}
+
 Task<absl::StatusOr<RowChunk>> ReadLocalRows(
     const TaskContext& task, const proto::ReadRowsRequest& request) {
   if (request.has_part()) co_return co_await ReadLocalPartRows(task, request);
@@ -58,6 +81,10 @@ Task<absl::StatusOr<RowChunk>> ReadLocalRows(
         info, GetPublishedSegment(*snapshot.manifest, request.segment_id()));
   }
   absl::StatusOr<LiveSegment> loaded = context.cache.GetLoadedSegment(*info);
+  if (!loaded.ok() && request.has_unpublished_segment() &&
+      (co_await LoadPinnedSegment(task, *info)).ok()) {
+    loaded = context.cache.GetLoadedSegment(*info);
+  }
   if (!loaded.ok() && !request.has_lists() &&
       IsHolder(*info, context.node.node_id) &&
       FindModelReplacement(*snapshot.manifest) != nullptr) {
