@@ -14,4 +14,4 @@ The manual's advice to queue all writes also replayed filters on later rows, and
 **Tests.** `tests/python_client/test_model_switch.py` and `ImportReplayTest`. The reproductions `gradual_dual_writes_lose_changes.py` and `dual_write_through_alias_stores_old_vectors.py` follow the former manual, and so still fail.
 `test_switch_is_refused_or_keeps_every_write` replaces them with the present steps. Their variants `--reordered` and `--control`, which have those steps, pass.
 
-`EditSimulationTest` and `test_writes_after_the_creation_of_an_import_apply_to_its_rows` upload fixed rows after conflicting edits. Their jobs now state `rows_precede_job`, and their checks are unchanged.
+`EditSimulationTest` uploads fixed rows after conflicting edits, so its job now states `rows_precede_job`. Its checks are unchanged. `ImporterTest` expects that condition too.

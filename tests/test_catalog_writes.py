@@ -142,7 +142,7 @@ def commit_import(collection, job_id, rows):
 def test_writes_after_the_creation_of_an_import_apply_to_its_rows(collection, stored_row_count):
     mirror = create_mirror(collection, stored_row_count)
     mirror.update([(400, {"listing": -5})])
-    job_id = collection.post("imports", rows_precede_job=True)["job_id"]
+    job_id = collection.post("imports")["job_id"]
     ids, vectors, attributes = generate_products(range(200, 1400), seed=2)
     mirror.rows.update(zip(ids, zip(vectors, attributes, strict=True), strict=True))
 

@@ -1,16 +1,87 @@
 #include "metadata/import_replay.h"
 
 #include <optional>
+#include <string>
 #include <string_view>
+#include <utility>
 
+#include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
+#include "attributes/patch.h"
 #include "attributes/record.h"
+#include "attributes/record_matcher.h"
 #include "metadata/import_edits.h"
 
 namespace sivf {
 namespace {
 
 using NameSet = absl::flat_hash_set<std::string_view>;
+
+// One imported row, while a growing prefix of the edits is replayed on it. If
+// the row was read after that prefix, the replay must leave it unchanged.
+class RowReplay {
+ public:
+  // `record` must outlive this.
+  explicit RowReplay(std::string_view record)
+      : original_(record), replayed_(record) {}
+
+  // `tested_fields` are those of the earlier filters.
+  void ReplayUpdate(std::string_view patch, const NameSet& tested_fields) {
+    CompareValues(patch, tested_fields, /*is_certain=*/true);
+    PatchRow(patch);
+  }
+
+  // Deletes a match if `patch` is absent.
+  void ReplayFilter(const RecordMatcher& matcher,
+                    std::optional<std::string_view> patch,
+                    const NameSet& tested_fields) {
+    CompareValues(patch.value_or(""), tested_fields, /*is_certain=*/false);
+    if (!replayed_.has_value() || !matcher.Matches({*replayed_})) return;
+    if (patch.has_value()) return PatchRow(*patch);
+    replayed_.reset();
+  }
+
+  // Returns a field that a filter may have tested with a later value, if the
+  // row may have been read after this prefix, and the replay has changed it.
+  std::optional<std::string_view> FindConflict() const {
+    if (!outdated_fields_.empty() || replayed_ == original_) return {};
+    return later_field_;
+  }
+
+ private:
+  // Unless `is_certain`, the source may not have applied `patch` to this row.
+  void CompareValues(std::string_view patch, const NameSet& tested_fields,
+                     bool is_certain) {
+    std::string_view rest = patch;
+    while (const std::optional<Attribute> attribute = TakeAttribute(rest)) {
+      const std::string_view change =
+          patch.substr(0, patch.size() - rest.size());
+      patch = rest;
+      if (!PatchedRecord{original_}.IsChangedBy(change)) {
+        outdated_fields_.erase(attribute->name);
+        if (tested_fields.contains(attribute->name)) {
+          later_field_ = attribute->name;
+        }
+      } else if (is_certain) {
+        outdated_fields_.insert(attribute->name);
+      }
+    }
+  }
+
+  void PatchRow(std::string_view patch) {
+    if (!replayed_.has_value()) return;
+    if (auto patched = ApplyPatch(*replayed_, patch)) {
+      replayed_ = std::move(patched);
+    }
+  }
+
+  std::string_view original_;
+  std::optional<std::string> replayed_;  // Absent once it is deleted.
+  // Their values show that the row was not read after this prefix.
+  NameSet outdated_fields_;
+  // A field whose value an update has set after a filter tested it.
+  std::optional<std::string_view> later_field_;
+};
 
 void AddFilterFields(const proto::Filter& filter, NameSet& fields) {
   if (filter.kind() == proto::Filter::COMPARISON) fields.insert(filter.field());
@@ -19,52 +90,72 @@ void AddFilterFields(const proto::Filter& filter, NameSet& fields) {
   }
 }
 
-std::optional<std::string_view> FindUpdatedField(const proto::RowEdit& edit,
-                                                 const NameSet& fields) {
-  if (fields.empty()) return std::nullopt;
-  for (std::string_view patch : edit.patches()) {
-    while (const std::optional<Attribute> attribute = TakeAttribute(patch)) {
-      if (fields.contains(attribute->name)) return attribute->name;
-    }
-  }
-  return std::nullopt;
+bool HasOneAttribute(std::string_view patch) {
+  return TakeAttribute(patch).has_value() && patch.empty();
 }
 
-// Such an edit may update a field of its own filter: a row that already has the
-// new value keeps it, whether or not it matches again.
-bool UpdatesOneAttribute(const proto::RowEdit& edit) {
-  if (edit.patches_size() != 1) return false;
-  std::string_view patch = edit.patches(0);
-  return TakeAttribute(patch).has_value() && patch.empty();
+absl::Status CheckRow(RowId id, const RowReplay& row) {
+  const std::optional<std::string_view> field = row.FindConflict();
+  if (!field.has_value()) return absl::OkStatus();
+  return absl::AlreadyExistsError(absl::StrFormat(
+      "since the import was opened, a write by filter has tested the attribute "
+      "'%s', and an update has then set the value that row %d has, so it is "
+      "unknown whether that row matched; open a new import, read its source "
+      "again, and meanwhile write by ids instead of such filters",
+      *field, id));
+}
+
+using RowReplays = absl::flat_hash_map<RowId, RowReplay>;
+
+// Adds the fields of the edit's filter to `tested_fields`.
+absl::Status ReplayFilterEdit(const proto::RowEdit& edit,
+                              NameSet& tested_fields, RowReplays& rows) {
+  std::optional<std::string_view> patch;
+  if (!IsDeleteByFilter(edit)) patch = edit.patches(0);
+  // A row that has the only new value keeps it, whether or not it matches.
+  if (!HasOneAttribute(patch.value_or(""))) {
+    AddFilterFields(edit.filter(), tested_fields);
+  }
+  const RecordMatcher matcher(edit.filter());
+  for (auto& [id, row] : rows) {
+    row.ReplayFilter(matcher, patch, tested_fields);
+    SIVF_RETURN_IF_ERROR(CheckRow(id, row));
+  }
+  AddFilterFields(edit.filter(), tested_fields);
+  return absl::OkStatus();
 }
 
 }  // namespace
 
 absl::Status CheckEditsAreReplayable(const proto::Job& job,
-                                     const EditSnapshot& edits) {
-  if (!job.has_import_record() || !job.restore_token().empty()) {
+                                     const EditSnapshot& edits,
+                                     const proto::Rows& rows) {
+  const LogIndex rank_index = GetRankIndex(job);
+  const LogIndex last_index =
+      job.rows_precede_job() ? job.job_id() : UINT64_MAX;
+  if (!job.has_import_record() || !job.restore_token().empty() ||
+      edits.GetLoadAfter(rank_index).filter_weight ==
+          edits.GetLoadAfter(last_index).filter_weight) {
     return absl::OkStatus();
   }
-  NameSet filter_fields;
-  for (const LoggedEdit& logged : edits.GetEditsAfter(GetRankIndex(job))) {
-    if (job.rows_precede_job() && logged.index > job.job_id()) break;
+  RowReplays replays;
+  for (int i = 0; i < rows.ids_size(); ++i) {
+    replays.insert_or_assign(rows.ids(i), RowReplay(GetAttributeRecord(
+                                              rows.attribute_records(), i)));
+  }
+  NameSet tested_fields;
+  for (const LoggedEdit& logged : edits.GetEditsAfter(rank_index)) {
+    if (logged.index > last_index) break;
     const proto::RowEdit& edit = *logged.edit;
-    std::optional<std::string_view> field =
-        FindUpdatedField(edit, filter_fields);
-    if (!field.has_value() && edit.has_filter()) {
-      AddFilterFields(edit.filter(), filter_fields);
-      if (!UpdatesOneAttribute(edit)) {
-        field = FindUpdatedField(edit, filter_fields);
-      }
+    if (edit.has_filter()) {
+      SIVF_RETURN_IF_ERROR(ReplayFilterEdit(edit, tested_fields, replays));
     }
-    if (!field.has_value()) continue;
-    return absl::AlreadyExistsError(absl::StrFormat(
-        "since the import was opened, a write by filter has tested the "
-        "attribute '%s', which the update at snapshot_version %d then changed; "
-        "on rows that were read after that update, the filter would select the "
-        "wrong ones; open a new import, read its source again, and meanwhile "
-        "write by ids instead of such filters",
-        *field, logged.index));
+    for (int i = 0; i < edit.ids_size(); ++i) {
+      const auto entry = replays.find(edit.ids(i));
+      if (entry == replays.end()) continue;
+      entry->second.ReplayUpdate(edit.patches(i), tested_fields);
+      SIVF_RETURN_IF_ERROR(CheckRow(entry->first, entry->second));
+    }
   }
   return absl::OkStatus();
 }

@@ -6,16 +6,19 @@
 #include "base/status.h"
 #include "metadata/edit_history.h"
 #include "sivf/manifest.pb.h"
+#include "sivf/worker.pb.h"
 
 namespace sivf {
 
-// Returns AlreadyExists if a write by filter could select other rows of the
-// unpublished import `job` than it selected in their source.
+// Returns AlreadyExists if a write by filter could have another effect on one
+// of `rows`, a normalized part of `job`, than it had in their source.
 //
 // The rows were read after the job's rank, and before its creation if it has
 // `rows_precede_job`, or else before the end of `edits`. A restore's rows
-// precede its rank. Takes time linear in the edits from the first filter.
+// precede its rank. If a write by filter is in that range, this costs as much
+// as applying the range to `rows`, and otherwise logarithmic time.
 absl::Status CheckEditsAreReplayable(const proto::Job& job,
-                                     const EditSnapshot& edits);
+                                     const EditSnapshot& edits,
+                                     const proto::Rows& rows);
 
 }  // namespace sivf

@@ -1,7 +1,7 @@
 #include "metadata/import_replay.h"
 
-#include <map>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "attributes/test_support.h"
@@ -53,32 +53,45 @@ EditSnapshot MakeSnapshot(const std::vector<proto::RowEdit>& edits) {
   return history.GetSnapshot();
 }
 
-TEST(ImportReplayTest, RefusesOnlyAnUpdateOfAFieldThatAnEarlierFilterTested) {
+proto::Rows MakePart(RowId id, std::string_view record) {
+  proto::Rows part;
+  part.add_ids(id);
+  SetAttributeRecord(*part.mutable_attribute_records(), 0, record);
+  return part;
+}
+
+// Checks the row 1 with the value `a`.
+absl::Status CheckRow(int64_t a, const std::vector<proto::RowEdit>& edits,
+                      const proto::Job& job = MakeJob()) {
+  return CheckEditsAreReplayable(job, MakeSnapshot(edits),
+                                 MakePart(1, MakeRecord({{"a", a}})));
+}
+
+TEST(ImportReplayTest, RefusesOnlyARowThatMayMatchThroughALaterUpdate) {
   const proto::RowEdit deletion = MakeFilterEdit(MakeEquality("a", 0));
-  const proto::RowEdit update = MakeUpdate(1, {{"a", int64_t{0}}});
-  EXPECT_THAT(
-      CheckEditsAreReplayable(MakeJob(), MakeSnapshot({deletion, update})),
-      IsError(absl::StatusCode::kAlreadyExists,
-              "'a', which the update at snapshot_version "
-              "12"));
-  EXPECT_OK(CheckEditsAreReplayable(
-      MakeJob(),
-      MakeSnapshot(
-          {update, deletion, MakeUpdate(1, {{"b", int64_t{0}}}),
-           MakeFilterEdit(MakeEquality("b", 0), {{"b", int64_t{1}}})})));
+  const proto::RowEdit to_zero = MakeUpdate(1, {{"a", int64_t{0}}});
+  const proto::RowEdit to_five = MakeUpdate(1, {{"a", int64_t{5}}});
+  EXPECT_THAT(CheckRow(0, {deletion, to_zero}),
+              IsError(absl::StatusCode::kAlreadyExists,
+                      "'a', and an update has then set the value that row 1"));
+  EXPECT_OK(CheckRow(5, {deletion, to_zero, to_five}));
+  EXPECT_OK(CheckRow(0, {deletion, to_five}));
+  EXPECT_OK(CheckRow(0, {to_zero, deletion}));
+  EXPECT_OK(CheckRow(0, {to_five, deletion, to_zero}));
+  EXPECT_OK(CheckRow(0, {deletion, MakeUpdate(2, {{"a", int64_t{0}}})}));
 }
 
 TEST(ImportReplayTest, IgnoresTheEditsThatTheRowsCannotContain) {
-  const EditSnapshot edits = MakeSnapshot({MakeFilterEdit(MakeEquality("a", 0)),
-                                           MakeUpdate(1, {{"b", int64_t{0}}}),
-                                           MakeUpdate(1, {{"a", int64_t{0}}})});
+  const std::vector edits = {MakeFilterEdit(MakeEquality("a", 0)),
+                             MakeUpdate(2, {{"b", int64_t{0}}}),
+                             MakeUpdate(1, {{"a", int64_t{0}}})};
   proto::Job job = MakeJob(kJobId + 2);
   job.set_rows_precede_job(true);
-  EXPECT_OK(CheckEditsAreReplayable(job, edits));
+  EXPECT_OK(CheckRow(0, edits, job));
   job.set_job_id(kJobId + 4);
-  EXPECT_FALSE(CheckEditsAreReplayable(job, edits).ok());
+  EXPECT_FALSE(CheckRow(0, edits, job).ok());
   job.set_restore_token("backup");
-  EXPECT_OK(CheckEditsAreReplayable(job, edits));
+  EXPECT_OK(CheckRow(0, edits, job));
 }
 
 class EditGenerator {
@@ -86,7 +99,7 @@ class EditGenerator {
   explicit EditGenerator(uint64_t seed) : random_(seed) {}
 
   std::vector<proto::RowEdit> GenerateEdits() {
-    std::vector<proto::RowEdit> edits(2 + random_.GenerateIndex(3));
+    std::vector<proto::RowEdit> edits(2 + random_.GenerateIndex(5));
     for (proto::RowEdit& edit : edits) {
       AttributeMap patch = {{GenerateField(), GenerateValue()}};
       if (random_.GenerateBool()) patch[GenerateField()] = GenerateValue();
@@ -121,48 +134,53 @@ class EditGenerator {
   Random random_;
 };
 
-// Has every combination of the values 0 and 1 of the attributes a, b and c.
-RowBatch MakeRows() {
+// The bits of `id` are the values of the attributes a, b and c.
+RowBatch MakeRow(RowId id) {
   RowBatch rows{.dimension = 1};
-  for (RowId id = 0; id < kRowCount; ++id) {
-    const auto bits = static_cast<int64_t>(id);
-    rows.AppendRow(
-        id, std::vector{1.0F},
-        MakeRecord(
-            {{"a", bits & 1}, {"b", (bits >> 1) & 1}, {"c", (bits >> 2) & 1}}));
-  }
+  const auto bits = static_cast<int64_t>(id);
+  rows.AppendRow(
+      id, std::vector{1.0F},
+      MakeRecord(
+          {{"a", bits & 1}, {"b", (bits >> 1) & 1}, {"c", (bits >> 2) & 1}}));
   return rows;
 }
 
-bool IsReplayRightAfterEachPrefix(std::vector<proto::RowEdit> edits) {
+struct ReplayCounts {
+  uint64_t accepted_count = 0;
+  uint64_t refused_count = 0;
+  uint64_t wrong_count = 0;
+};
+
+// Reads each row after each prefix of `edits`, and replays all of them on it.
+void CheckReplays(std::vector<proto::RowEdit> edits, ReplayCounts& counts) {
   const EditSnapshot all = MakeSnapshot(edits);
-  const RowBatch expected = all.ApplyEdits(kJobId, MakeRows());
   for (; !edits.empty(); edits.pop_back()) {
-    const RowBatch replayed = all.ApplyEdits(
-        kJobId, MakeSnapshot(edits).ApplyEdits(kJobId, MakeRows()));
-    if (replayed.ids != expected.ids ||
-        replayed.attribute_records != expected.attribute_records) {
-      return false;
+    const EditSnapshot prefix = MakeSnapshot(edits);
+    for (RowId id = 0; id < kRowCount; ++id) {
+      const RowBatch read = prefix.ApplyEdits(kJobId, MakeRow(id));
+      if (read.ids.empty()) continue;
+      const bool is_right =
+          all.ApplyEdits(kJobId, read).attribute_records ==
+          all.ApplyEdits(kJobId, MakeRow(id)).attribute_records;
+      const proto::Rows part = MakePart(id, read.attribute_records[0]);
+      const bool is_accepted =
+          CheckEditsAreReplayable(MakeJob(), all, part).ok();
+      ASSERT_TRUE(is_right || !is_accepted)
+          << "id=" << id << " prefix_size=" << edits.size();
+      ++(is_accepted ? counts.accepted_count : counts.refused_count);
+      counts.wrong_count += is_right ? 0 : 1;
     }
   }
-  return true;
 }
 
-TEST(ImportReplayTest, AcceptedEditsHaveOneResultWheneverTheRowsWereRead) {
-  constexpr uint64_t kSeedCount = 5000;
-  uint64_t accepted_count = 0;
-  uint64_t wrong_count = 0;
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
-    const auto edits = EditGenerator(seed).GenerateEdits();
-    const bool is_accepted =
-        CheckEditsAreReplayable(MakeJob(), MakeSnapshot(edits)).ok();
-    const bool is_right = IsReplayRightAfterEachPrefix(edits);
-    ASSERT_TRUE(is_right || !is_accepted) << "seed=" << seed;
-    accepted_count += is_accepted ? 1 : 0;
-    wrong_count += is_right ? 0 : 1;
+TEST(ImportReplayTest, AcceptedRowHasTheSourcesResultWheneverItWasRead) {
+  ReplayCounts counts;
+  for (uint64_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(testing::Message() << "seed=" << seed);
+    CheckReplays(EditGenerator(seed).GenerateEdits(), counts);
   }
-  EXPECT_GT(accepted_count, kSeedCount / 4);
-  EXPECT_GT(wrong_count, kSeedCount / 50);
+  EXPECT_GT(counts.wrong_count, 100);
+  EXPECT_GT(counts.accepted_count, 2 * counts.refused_count);
 }
 
 }  // namespace

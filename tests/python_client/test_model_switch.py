@@ -135,7 +135,8 @@ def copy_rows(
     import_dataset(client, new.name, open_dataset("new.npy", "new.parquet"), options)
 
 
-@pytest.mark.parametrize("seed", range(8))
+# With the last three seeds, an unchecked replay of the filters changes rows.
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 11, 79, 109])
 def test_switch_is_refused_or_keeps_every_write(
     client: sivf.Client, name: str, new_name: str, seed: int, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -79,20 +79,6 @@ absl::Status MakeEarlierWritesError(const std::string& name,
             "or stop its writers until the import has started"));
 }
 
-// Yields the result of CheckEditsAreReplayable for the rows that were read
-// before this call.
-Task<absl::Status> CheckReplay(const NodeContext& context,
-                               Collection& collection, LogIndex job_id,
-                               MonotonicTime deadline) {
-  SIVF_CO_ASSIGN_OR_RETURN(const Snapshot snapshot,
-                           co_await collection.GetFreshSnapshot(deadline));
-  const proto::Job* job = FindJob(*snapshot.manifest, job_id);
-  if (job == nullptr || snapshot.edits.IsEmpty()) co_return absl::OkStatus();
-  co_return co_await RunOn(context.loop, context.disk_executor, [&] {
-    return CheckEditsAreReplayable(*job, snapshot.edits);
-  });
-}
-
 // Yields InvalidArgument if an import has more centroids than a model may have.
 Task<absl::Status> CheckCentroidCount(Collection& collection, LogIndex job_id,
                                       MonotonicTime deadline) {
@@ -248,11 +234,6 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
                           description->row_count));
     }
   }
-  if (status.ok() && conditions.restore_token.empty() &&
-      rank_index != job.job_id) {
-    status =
-        co_await CheckReplay(context_, *job.collection, job.job_id, deadline);
-  }
   if (status.ok()) co_return job_id;
   // Unlike a cancellation, this code undoes the job's start of `is_restoring`.
   proto::Command refusal;
@@ -272,12 +253,10 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
                            co_await ResolveJob(part.job_id, deadline));
   const proto::Job* stored =
       FindJob(*job.collection->GetLatestSnapshot().manifest, job.job_id);
-  if (!part.has_centroids && stored != nullptr && !stored->rows_precede_job() &&
-      stored->restore_token().empty()) {
-    SIVF_CO_RETURN_IF_ERROR(
-        co_await CheckReplay(context_, *job.collection, job.job_id, deadline));
-  } else if (!part.rows.attribute_records.empty()) {
-    // The part may have an attribute that was just declared on another node.
+  // The part may have an attribute that was just declared on another node, or
+  // the effect of an edit that this node has yet to apply.
+  if (!part.rows.attribute_records.empty() ||
+      (stored != nullptr && !stored->rows_precede_job())) {
     SIVF_CO_RETURN_IF_ERROR(
         (co_await job.collection->GetFreshSnapshot(deadline)).status());
   }
@@ -303,6 +282,17 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
         return EncodePart(manifest->settings(), std::move(part), info,
                           raised_schema);
       }));
+  if (const Snapshot snapshot = job.collection->GetLatestSnapshot();
+      !addition.has_centroids() && !snapshot.edits.IsEmpty()) {
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await RunOn(context_.loop, context_.disk_executor, [&] {
+          const proto::Job* import = FindJob(*snapshot.manifest, job.job_id);
+          return import == nullptr
+                     ? absl::OkStatus()
+                     : CheckEditsAreReplayable(*import, snapshot.edits,
+                                               request.rows());
+        }));
+  }
   // Every reader of the part then has a valid bound on the size of its rows.
   if (!raised_schema.empty()) {
     SIVF_CO_RETURN_IF_ERROR(
