@@ -349,6 +349,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [central-rows-are-not-calibrated](bug-central-rows-are-not-calibrated.md),
 [codes-discard-neighbors](bug-codes-discard-neighbors.md),
 [dense-category-takes-permitted-miss](bug-dense-category-takes-permitted-miss.md),
+[dot-recall-falls-in-retraining](bug-dot-recall-falls-in-retraining.md),
 [drift-within-lists](bug-drift-within-lists.md),
 [easy-classes-delay-audits](bug-easy-classes-delay-audits.md),
 [emptied-lists-mislead-probe-rule](bug-emptied-lists-mislead-probe-rule.md),

@@ -30,9 +30,8 @@ def test_queries_like_few_drifted_rows_reach_target_recall(collection, metric, c
     queries = datasets.generate_drifted(300, DIMENSION, 2)
     recall, scanned_share = datasets.measure_recall(collection, metric, rows, queries)
     assert recall >= 0.95
+    # tests/known_bugs/test_unfamiliar_queries.py has the limit of 0.8 for cosine.
     assert scanned_share < (0.8 if metric == "l2" else 1)
-    if scanned_share >= 0.8:
-        pytest.xfail(f"scanned_share is {scanned_share:.2f}; see journal/weakened-checks.md")
 
 
 @pytest.mark.parametrize("metric", ["l2", "cosine", "dot"])

@@ -44,6 +44,11 @@ constexpr double kProvisionalProbeFactor = 3;
 constexpr double kLevelsPerDoublingOfLists = 6;
 constexpr double kMaxLevelIncrease = 32;
 
+// A new model has no list summaries. Under kDot, the distances to its centroids
+// then say less about the hits. See
+// journal/bug-dot-recall-falls-in-retraining.md.
+constexpr EffortLevel kUnsummarizedDotHeadroom = 4;
+
 // A level that was fitted without a limit of lists says nothing about that
 // limit. This one has twice the lists that 80M and 300M rows needed.
 constexpr EffortLevel kFirstLimitedLevel = 12;
@@ -107,10 +112,18 @@ Levels EstimateLevels(const proto::Manifest& manifest, Levels levels,
       !HasListLimit(manifest.calibration().row_count(), old_list_count);
   const double doubling_count =
       std::log2(static_cast<double>(list_count) / old_list_count);
-  const auto increase = static_cast<EffortLevel>(std::ceil(std::clamp(
+  auto increase = static_cast<EffortLevel>(std::ceil(std::clamp(
       kLevelsPerDoublingOfLists * doubling_count, 0.0, kMaxLevelIncrease)));
+  // Provisional levels have that headroom already.
+  if (GetMetric(manifest.settings()) == Metric::kDot &&
+      !manifest.calibration().fingerprints().empty()) {
+    increase += kUnsummarizedDotHeadroom;
+  }
   for (EffortLevel& level : levels) {
-    level = std::max(level, std::min(level + increase, kAllListsLevel));
+    // The level 0 stands for kUnboundedLevel, so a lower sum is no increase.
+    if (level > 0 || increase > kUnboundedLevel) {
+      level = std::max(level, std::min(level + increase, kAllListsLevel));
+    }
     if (gains_limit) level = std::max(level, kFirstLimitedLevel);
   }
   return levels;

@@ -59,6 +59,19 @@ TEST(CalibrationPolicyTest, ProvisionalLevelsRiseIfTheModelGainsAListLimit) {
   }
 }
 
+TEST(CalibrationPolicyTest, ProvisionalDotLevelsGetHeadroomOnce) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_settings()->set_metric(proto::METRIC_DOT);
+  manifest.mutable_models(0)->set_list_count(16);
+  AddTestSegment(manifest, 10'000);
+  *manifest.mutable_calibration() = MakeCalibration(manifest, {{0, 8}, {}, 5});
+  for (int commit = 0; commit < 2; ++commit) {
+    *manifest.mutable_calibration() = MakeProvisionalCalibration(manifest, 16);
+    EXPECT_THAT(manifest.calibration().stored_row_levels(),
+                testing::ElementsAre(0, 12));
+  }
+}
+
 TEST(CalibrationPolicyTest, ProvisionalProbeCountNeverDecreases) {
   proto::Manifest manifest = MakeTestManifest();
   const auto get_probe_count = [&](uint32_t list_count) {
