@@ -16,6 +16,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Checksums of files that end in a checksum](file-checksums.md): why a trailing CRC is rotated.
 - [Row liveness on a worker](row-liveness.md): which rows of an immutable segment a snapshot sees.
 - [Attributes and filters](filters.md): attribute columns and filtered scans.
+- [The cost of a filter](filter-cost.md): one lookup per element, and steps that end at the deadline.
 - [Array attributes, count and scan](array-attributes.md): tags, added attributes, counts and pages.
 - [Updates and writes by filter](attribute-updates.md): an edit history, overlays, and folds without vectors.
 - [Search by ID, groups and cursors](search-options.md): by-ID, grouped and paged searches on top of plain ones.
@@ -548,6 +549,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 
 ### Overload and latency
 
+[filters-block-nodes](bug-filters-block-nodes.md),
 [batch-with-attributes-refuses-searches](bug-batch-with-attributes-refuses-searches.md),
 [cheap-filter-is-refused](bug-cheap-filter-is-refused.md),
 [console-shows-earlier-search](bug-console-shows-earlier-search.md),
