@@ -52,7 +52,7 @@ def test_readme_lists_exactly_the_issues_that_have_an_expected_failure():
     marks = list(list_xfail_marks())
     assert all(mark.kwargs["raises"] is KnownIssueError for mark in marks)
     for path, test_name in CPP_TESTS.values():
-        body = (REPOSITORY / path).read_text().partition(f", {test_name}) {{")[2]
+        body = (REPOSITORY / path).read_text().partition(f" {test_name}) {{")[2]
         assert "EXPECT_NONFATAL_FAILURE" in body.partition("\n}\n")[0]
     titles = {mark.kwargs["reason"] for mark in marks} | CPP_TESTS.keys()
     assert sorted(list_readme_titles()) == sorted(titles)
