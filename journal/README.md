@@ -105,6 +105,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Bounding a collection's state](bounded-state.md): checkpoints below 2 GiB.
 - [What `sivf node recover` may discard](forced-recovery.md): ending a wait that only an operator can end.
 - [Fences that outlast etcd and their collection](recovery-fences.md): stopping former replicas for good.
+- [Spare checkpoints](spare-checkpoints.md): recovering a state whose files still exist.
 - [Keeping the losing side of a fork](quarantine.md): files that may be the only copy.
 - [File ownership and garbage collection](file-ownership.md): telling an orphan from an unpublished file.
 - [A restart invalidates confirmed files](restart-fence.md): a lost bitmap in the simulation.
@@ -387,6 +388,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 ### Forced recovery and clones
 
 [clone-outlasts-lineage](bug-clone-outlasts-lineage.md),
+[discarded-state-enters-recovered-log](bug-discarded-state-enters-recovered-log.md),
 [diverged-log-is-accepted](bug-diverged-log-is-accepted.md),
 [empty-etcd-accepts-foreign-catalog](bug-empty-etcd-accepts-foreign-catalog.md),
 [fenced-replicas-serve-again](bug-fenced-replicas-serve-again.md),
@@ -399,6 +401,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [old-quorum-survives-recovery](bug-old-quorum-survives-recovery.md),
 [overlapping-recoveries-supersede-each-other](bug-overlapping-recoveries-supersede-each-other.md),
 [recovery-discards-moved-segment](bug-recovery-discards-moved-segment.md),
+[recovery-discards-replaced-segment](bug-recovery-discards-replaced-segment.md),
 [retried-recover-hides-discarded-data](bug-retried-recover-hides-discarded-data.md),
 [returning-nodes-drop-recovered-collection](bug-returning-nodes-drop-recovered-collection.md),
 [returning-nodes-undo-forced-recovery](bug-returning-nodes-undo-forced-recovery.md),
@@ -506,6 +509,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [equal-address-admits-second-process](bug-equal-address-admits-second-process.md),
 [former-process-evicts-replacement](bug-former-process-evicts-replacement.md),
 [hung-log-read-keeps-controller](bug-hung-log-read-keeps-controller.md),
+[hung-replica-is-never-excluded](bug-hung-replica-is-never-excluded.md),
 [interrupted-up-leaves-process](bug-interrupted-up-leaves-process.md),
 [log-entries-exceed-budget](bug-log-entries-exceed-budget.md),
 [log-placed-on-removed-nodes](bug-log-placed-on-removed-nodes.md),

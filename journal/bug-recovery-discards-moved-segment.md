@@ -8,7 +8,7 @@
 restores the replication factor. Keeping the old holders was rejected, since repair might trim the only real copy as a surplus. For 10 minutes after a restart of the
 log, or after its own start if the log ever had one, a worker keeps its copies of listed segments.
 
-**What remains.** If the lost entries had merged a segment or replaced its bitmap, and the old files are deleted, the new files belong to no surviving manifest.
+**What remains.** If the lost entries had merged a segment or replaced its bitmap, and the old files are deleted, the new files belong to no surviving manifest. [Spare checkpoints](spare-checkpoints.md) later closed that.
 
 **Cost.** In those 10 minutes, a move frees no space.
 

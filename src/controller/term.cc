@@ -23,7 +23,8 @@ Term::Term(ControllerContext& context, std::shared_ptr<Collection> collection,
 bool Term::IsActive() {
   is_active_ = is_active_ && context_.IsElected() && !collection_->IsClosed() &&
                !GetManifest()->is_dropped() &&
-               GetManifest()->controller_token() == token_;
+               GetManifest()->controller_token() == token_ &&
+               collection_->CheckHistory(token_).ok();
   return is_active_;
 }
 
@@ -32,6 +33,12 @@ std::shared_ptr<const proto::Manifest> Term::GetManifest() const {
 }
 
 Task<absl::StatusOr<LogIndex>> Term::Propose(proto::Command command) {
+  // A forced recovery keeps the token and the open transactions, whose outputs
+  // may reflect discarded entries.
+  if (!collection_->CheckHistory(token_).ok()) {
+    co_return absl::PermissionDeniedError(
+        "a forced recovery has ended the controller's term");
+  }
   command.set_controller_token(token_);
   co_return co_await collection_->Propose(
       command, GetLoop().GetTime() + kProposalTimeout);

@@ -35,8 +35,8 @@ struct ControllerContext {
 };
 
 // One controller's authority over one collection: from its ClaimCollection
-// until it loses the election, another claim fences it or the collection is
-// dropped. Use it on the event loop.
+// until it loses the election, another claim or a forced recovery fences it, or
+// the collection is dropped. Use it on the event loop.
 class Term {
  public:
   Term(ControllerContext& context, std::shared_ptr<Collection> collection,

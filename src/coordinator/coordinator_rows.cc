@@ -112,6 +112,7 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
     }
     SetWriteIdentity(session->index, *identity, *command.mutable_write_rows());
   }
+  const LogIndex start_index = collection.GetLatestSnapshot().index;
   if (edit != nullptr) {
     co_await PrepareEdit(search_context, tail_passes, collection, *edit,
                          *command.mutable_write_rows());
@@ -133,6 +134,8 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
   }
   uint64_t growth_bytes = 0;
   Snapshot snapshot = collection.GetLatestSnapshot();
+  const LogIndex encoding_index = snapshot.index;
+  SIVF_CO_RETURN_IF_ERROR(collection.CheckHistory(start_index));
   const auto encode = [&] {
     return EncodeWrite(std::exchange(snapshot, {}), command, vectors, edit,
                        growth_bytes);
@@ -152,6 +155,7 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
         co_await CheckTailBudget(tail_budget, collection, command.write_rows(),
                                  payload.size(), growth_bytes, deadline));
   }
+  SIVF_CO_RETURN_IF_ERROR(collection.CheckHistory(encoding_index));
   co_return co_await collection.GetLog().AppendWithPriority(std::move(payload),
                                                             priority, deadline);
 }

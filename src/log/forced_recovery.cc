@@ -141,7 +141,8 @@ Task<absl::Status> CheckSilentNodesAreDown(
 }
 
 // Makes the silent nodes cease to wait for a confirmation of their files, which
-// the lost replicas cannot give. They then answer a later survey.
+// the lost replicas cannot give, and restore their spare checkpoints. They then
+// answer a later survey.
 void EndConfirmations(LogContext& context, const std::set<NodeId>& node_ids,
                       const StatusMap& statuses) {
   proto::LogStatusRequest request;
@@ -206,9 +207,16 @@ Result<std::optional<LogSurvey>> SurveyLog(
   survey.most_recent_node_id =
       FindMostRecent(survey.statuses, replica.GetConfiguration());
   if (CanRecoverSafely(context, survey)) co_return std::nullopt;
+  // These count as silent until they have restored their spare checkpoints.
+  std::vector<NodeId> running_node_ids = live_node_ids;
+  std::erase_if(survey.statuses, [&](const auto& status) {
+    const bool is_incomplete = status.second.has_later_checkpoint();
+    if (is_incomplete) running_node_ids.push_back(status.first);
+    return is_incomplete;
+  });
   EndConfirmations(context, node_ids, survey.statuses);
   SIVF_CO_RETURN_IF_ERROR(co_await CheckSilentNodesAreDown(
-      context, node_ids, live_node_ids, survey.statuses));
+      context, node_ids, running_node_ids, survey.statuses));
   if (!are_nodes_stopped) {
     SIVF_CO_RETURN_IF_ERROR(
         co_await context.lease.CheckRevocable(ListReplacedNodes(survey)));
@@ -344,7 +352,7 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
       kForcedEpochGap +
       std::max({survey->stored.record.epoch(), replica.GetPromisedEpoch(),
                 request.highest_promised_epoch(),
-                context.GetFenceIndex() / kForcedRecoveryIndexGap});
+                GetHistoryNumber(context.GetFenceIndex())});
   Configuration configuration;
   *configuration.mutable_position() =
       Position{epoch, GetForcedIndex(epoch, replica.GetLog().GetLastIndex())}
@@ -372,7 +380,7 @@ Task<absl::Status> ForceLeadership(LogContext& context, Applier& applier,
   SIVF_CO_RETURN_IF_ERROR(
       AddContext(co_await context.lease.RevokeLeases(
                      context.collection_id,
-                     configuration.position().index() / kForcedRecoveryIndexGap,
+                     GetHistoryNumber(configuration.position().index()),
                      ListReplacedNodes(*survey), request.are_nodes_stopped()),
                  "cannot fence the former replicas"));
   const LogIndex last_index = replica.GetLog().GetLastIndex();

@@ -35,6 +35,11 @@ constexpr Duration kWitnessRetryDelay = 250ms;
 
 constexpr Duration kReplacementTimeout = 3s;
 
+// No change of the configuration relies on a replica whose write has the first
+// delay, and the replica is excluded after the second.
+constexpr Duration kSlowWriteDelay = 1s;
+constexpr Duration kHungWriteDelay = 5s;
+
 // How long a leader receives no status request before it has its peers ping it.
 constexpr Duration kReachabilityCheckInterval = 2s;
 
@@ -368,7 +373,8 @@ ReplicaObservation Leader::ObserveReplica(const NodeId& node_id) const {
           ? storage_failure_time_
           : peers_.at(node_id)->storage_failure_time;
   // An exclusion would make the log depend on a disk that is full itself.
-  if (context_.GetTime() - kExclusionDelay >= failure_time &&
+  if ((context_.GetTime() - kExclusionDelay >= failure_time ||
+       GetWriteDelay(node_id) >= kHungWriteDelay) &&
       context_.is_quorum_writable.value_or(true)) {
     return {.is_lost = true};
   }
@@ -376,7 +382,17 @@ ReplicaObservation Leader::ObserveReplica(const NodeId& node_id) const {
       IsSuspended(replica_.GetConfiguration(), node_id)) {
     return {};
   }
-  return ObserveProcess(node_id);
+  ReplicaObservation observed = ObserveProcess(node_id);
+  observed.can_commit &= GetWriteDelay(node_id) < kSlowWriteDelay;
+  return observed;
+}
+
+Duration Leader::GetWriteDelay(const NodeId& node_id) const {
+  const Duration duration =
+      node_id == context_.node.node_id
+          ? context_.GetPendingWriteDuration()
+          : 1ms * peers_.at(node_id)->last_response.pending_write_ms();
+  return duration - (2 * context_.last_write_duration);
 }
 
 ReplicaObservation Leader::ObserveProcess(const NodeId& node_id) const {

@@ -83,6 +83,9 @@ class Leader : public std::enable_shared_from_this<Leader> {
   void UpdatePeers();
   ReplicaObservation ObserveReplica(const NodeId& node_id) const;
   ReplicaObservation ObserveProcess(const NodeId& node_id) const;
+  // Returns by how much the replica's pending write has exceeded twice the
+  // leader's last one, so that equally slow disks cause no exclusion.
+  Duration GetWriteDelay(const NodeId& node_id) const;
   ReplicaDisk ObserveDisk(const NodeId& node_id) const;
   // Whether the process that last responded for `node_id` may count.
   bool IsCounted(const NodeId& node_id) const;

@@ -26,7 +26,7 @@ LogContext::LogContext(
       replica_contact_time(GetTime()) {}
 
 LogIndex LogContext::GetFenceIndex() const {
-  return lease.GetFences().GetHistoryNumber(collection_id) *
+  return lease.GetFences().GetMinHistoryNumber(collection_id) *
          kForcedRecoveryIndexGap;
 }
 

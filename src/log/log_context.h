@@ -110,6 +110,10 @@ struct LogContext {
   // then may it commit entries and answer reads.
   bool HasLease() const { return lease.IsValid() && !IsFenced(); }
 
+  Duration GetPendingWriteDuration() const {
+    return write_start_time ? GetTime() - *write_start_time : Duration::zero();
+  }
+
   proto::LogReplicaStatus GetReplicaStatus() const;
 
   // Lets the replica learn the `committed` configuration of `node_id`. Returns
@@ -146,8 +150,11 @@ struct LogContext {
   AdaptiveTimeout store_timeout{kCallTimeout, kMaxStoreTimeout};
   bool is_loaded = false;
   bool is_dropped = false;
-  bool is_stopping = false;          // See LogService::HandOverLogs.
-  absl::Status storage_status;       // Of the last access to the log files.
+  bool is_stopping = false;     // See LogService::HandOverLogs.
+  absl::Status storage_status;  // Of the last access to the log files.
+  // When the access began that the next write to the log files must await.
+  std::optional<MonotonicTime> write_start_time;
+  Duration last_write_duration{};    // Of a record.
   bool needs_storage_probe = false;  // A write is due even without entries.
   DiskSpace disk_space;  // Of the log files, about a second ago or later.
   std::optional<bool> is_quorum_writable;  // As the last leader has stated.

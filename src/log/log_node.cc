@@ -77,6 +77,7 @@ LogNode::LogNode(const NodeContext& node, CollectionId collection_id,
                     std::bind_front(&Proposer::HandleCheckpoint, &proposer_)}),
       file_review_(context_),
       storage_(context_, applier_, file_review_),
+      spare_checkpoint_(context_, applier_),
       follower_(context_),
       candidate_(context_),
       read_index_(context_, health_),
@@ -229,6 +230,11 @@ Result<std::optional<LogIndex>> LogNode::ForceRecovery(
                               requested->last_kept_index));
 }
 
+Task<bool> LogNode::PreserveEntries(LogIndex index) {
+  const auto retained = shared_from_this();
+  co_return co_await spare_checkpoint_.PreserveEntries(index);
+}
+
 LogStatus LogNode::GetStatus() const {
   const Replica& replica = context_.replica;
   const Configuration& configuration = replica.GetConfiguration();
@@ -302,11 +308,14 @@ void LogNode::ProbeStorage() {
 }
 
 Result<proto::LogReplicaStatus> LogNode::Handle(
-    proto::LogStatusRequest /*request*/) {
+    proto::LogStatusRequest request) {
+  if (request.ends_confirmation())
+    context_.SpawnTask(spare_checkpoint_.Restore());
   context_.status_request_time = context_.GetTime();
   proto::LogReplicaStatus status = context_.GetReplicaStatus();
   status.set_may_have_predecessor(!catch_up_status_.ok() &&
                                   MayHavePredecessor(context_));
+  status.set_has_later_checkpoint(spare_checkpoint_.IsAhead());
   co_return status;
 }
 
@@ -362,7 +371,9 @@ Result<proto::LogForceResponse> LogNode::Handle(
 
 Task<> LogNode::Run() {
   context_.SpawnTask(applier_.Run());
+  co_await spare_checkpoint_.Load();
   co_await storage_.Load();
+  context_.SpawnTask(spare_checkpoint_.Run());
   context_.SpawnTask(MaintainLease());
   context_.SpawnTask(candidate_.Run());
   context_.SpawnTask(feed_client_.Run());
@@ -385,7 +396,7 @@ Task<> LogNode::MaintainLease() {
     // Restores a fence that was lost, or that an earlier release never wrote.
     context_.lease.GetFences().RaiseFence(
         context_.collection_id,
-        context_.replica.GetCommitIndex() / kForcedRecoveryIndexGap);
+        GetHistoryNumber(context_.replica.GetCommitIndex()));
     co_await context_.lease.RenewIfDue();
     if (context_.IsFenced()) {
       context_.replica.Resign();

@@ -16,6 +16,7 @@
 #include "log/proposer.h"
 #include "log/read_index.h"
 #include "log/replicated_log.h"
+#include "log/spare_checkpoint.h"
 
 namespace sivf::replication {
 
@@ -47,6 +48,7 @@ class LogNode final : public ReplicatedLog,
   Result<std::optional<LogIndex>> ForceRecovery(
       std::vector<NodeId> spare_node_ids, ZoneMap zones, bool are_nodes_stopped,
       MonotonicTime deadline) override;
+  Task<bool> PreserveEntries(LogIndex index) override;
   LogStatus GetStatus() const override;
   proto::LogPrefix GetAppliedPrefix() const override;
   void Drop() override;
@@ -103,6 +105,7 @@ class LogNode final : public ReplicatedLog,
   Applier applier_;
   FileReview file_review_;
   LogStorage storage_;
+  SpareCheckpoint spare_checkpoint_;
   Follower follower_;
   Candidate candidate_;
   ReadIndexClient read_index_;

@@ -79,6 +79,39 @@ TEST_P(LogSlownessTest, StartsNoElectionWhileTheLaterOfTwoVotesAwaitsItsSync) {
                      MakePayload(), cluster_->GetDeadline(follower_, 2min))));
 }
 
+TEST_P(LogSlownessTest, ExcludesAReplicaWhileItsSyncHangs) {
+  for (const bool is_leader : {false, true}) {
+    StartCluster(3);
+    if (is_leader) std::swap(leader_, follower_);
+    auto& disk = dynamic_cast<SimulatedExecutor&>(
+        cluster_->GetContext(follower_).disk_executor);
+    disk.SetExtraDelay(2min);
+    AppendEntries(leader_, 1);
+    cluster_->RunFor(7s);
+    EXPECT_EQ(cluster_->GetLog(leader_).GetStatus().excluded_node_id,
+              cluster_->GetNodeId(follower_));
+    for (const size_t node : {other_follower_, leader_}) {
+      cluster_->RestartNode(node);
+      AppendEntries(node, 1);
+    }
+    disk.SetExtraDelay(0s);
+    EXPECT_TRUE(cluster_->WaitUntilCaughtUp(3min));
+  }
+}
+
+TEST_P(LogSlownessTest, ConfigurationSettlesWhileAllDisksAreSlow) {
+  StartCluster(3);
+  cluster_->GetExecutorDelays().disk = {8s, 12s};
+  ASSERT_OK(cluster_->RunTask(
+      leader_, cluster_->GetLog(leader_).Append(
+                   MakePayload(), cluster_->GetDeadline(leader_, 1min))));
+  cluster_->RunFor(3min);
+  const LogIndex index = cluster_->GetAppliedIndex(leader_);
+  cluster_->RunFor(3min);
+  EXPECT_EQ(cluster_->GetAppliedIndex(leader_), index);
+  EXPECT_EQ(cluster_->GetLog(leader_).GetStatus().excluded_node_id, "");
+}
+
 TEST_P(LogSlownessTest, FetchesEntriesAndCheckpointsOverASlowLink) {
   for (const LogOptions& options : {LogOptions(), kSmallLogOptions}) {
     StartCluster(4, options);

@@ -87,6 +87,7 @@ Task<> LogStorage::Run() {
       next_reclamation_time_ = context_.GetTime() + kFileCheckInterval;
       needs_new_log_file_ = true;
     }
+    context_.write_start_time = context_.GetTime();
     if (HasUnreviewedRecovery()) {
       SetStorageStatus(co_await ReviewRecovery());
     } else if (has_obsolete_entries_ || ShouldStopStoring()) {
@@ -108,8 +109,10 @@ Task<> LogStorage::Run() {
     } else if (replica.IsStoring() && context_.GetTime() >= next_scrub_time_) {
       co_await ScrubNextLogFile();
     } else {
+      context_.write_start_time.reset();
       co_await context_.changed.WaitUntil(context_.GetTime() + kCallTimeout);
     }
+    context_.write_start_time.reset();
     if (!context_.storage_status.ok()) {
       co_await SleepFor(context_.node.loop, kWriteRetryDelay);
     }
@@ -276,6 +279,7 @@ Task<absl::Status> LogStorage::WriteRecord() {
     return append_status;
   });
   context_.disk_space = disk_space;
+  context_.last_write_duration = context_.GetPendingWriteDuration();
   SIVF_CO_RETURN_IF_ERROR(status);
   last_stored_index_ = std::max(last_stored_index_, end.index);
   bytes_since_checkpoint_ += range.byte_count;

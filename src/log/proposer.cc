@@ -82,6 +82,11 @@ void Proposer::HandleCheckpoint() {
                         "may have been applied",
                         context_.node.node_id, context_.collection_id)));
   }
+  // The others may depend on entries that a forced recovery has discarded.
+  const uint64_t number = GetHistoryNumber(applier_.GetAppliedIndex());
+  if (std::exchange(history_number_, number) != number && epoch_ != 0) {
+    FailAll(MakeHistoryChangeError());
+  }
   StartEpoch();
 }
 

@@ -48,7 +48,8 @@ class Proposer {
   LogContext& context_;
   const Applier& applier_;
   FeedClient& feed_;
-  Epoch epoch_ = 0;  // Of the last applied entry.
+  uint64_t history_number_ = 0;  // Of the applied entries.
+  Epoch epoch_ = 0;              // Of the last applied entry.
   NodeId leader_node_id_;
   bool is_sending_ = false;                 // In `epoch_`.
   std::map<uint64_t, Proposal> proposals_;  // By proposal number.

@@ -26,20 +26,20 @@ Task<> RecoveryFences::WaitUntilLoaded() {
   while (!is_loaded_) co_await changed_.WaitUntil(MonotonicTime::max());
 }
 
-uint64_t RecoveryFences::GetHistoryNumber(CollectionId collection_id) const {
+uint64_t RecoveryFences::GetMinHistoryNumber(CollectionId collection_id) const {
   const auto found = history_numbers_.find(collection_id);
   return found == history_numbers_.end() ? 0 : found->second;
 }
 
 bool RecoveryFences::HasFences(const proto::LogFences& fences) const {
   return std::ranges::all_of(fences.fences(), [this](const auto& fence) {
-    return fence.history_number() <= GetHistoryNumber(fence.collection_id());
+    return fence.history_number() <= GetMinHistoryNumber(fence.collection_id());
   });
 }
 
 void RecoveryFences::RaiseFence(CollectionId collection_id,
                                 uint64_t history_number) {
-  if (history_number <= GetHistoryNumber(collection_id)) return;
+  if (history_number <= GetMinHistoryNumber(collection_id)) return;
   history_numbers_[collection_id] = history_number;
   const bool is_saving = synced_change_count_ < change_count_;
   ++change_count_;

@@ -21,7 +21,7 @@ class RecoveryFences {
   Task<> WaitUntilLoaded();
 
   // Returns the lowest history number with which the log may serve.
-  uint64_t GetHistoryNumber(CollectionId collection_id) const;
+  uint64_t GetMinHistoryNumber(CollectionId collection_id) const;
 
   // Returns whether merging `fences` would change nothing.
   bool HasFences(const proto::LogFences& fences) const;

@@ -63,7 +63,7 @@ class RecoveryLeaseTest : public testing::Test {
   }
   bool MayServe(size_t node, uint64_t history_number) {
     return GetLease(node).IsValid() &&
-           GetLease(node).GetFences().GetHistoryNumber(kCollectionId) <=
+           GetLease(node).GetFences().GetMinHistoryNumber(kCollectionId) <=
                history_number;
   }
 

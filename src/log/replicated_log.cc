@@ -49,6 +49,8 @@ class LogServiceImpl final : public LogService {
   void DeleteLogFiles(CollectionId collection_id) override {
     Spawn(context_.loop, RemoveDirectory(GetLogDirectory(
                              context_.data_directory, collection_id)));
+    Spawn(context_.loop, RemoveDirectory(GetSpareCheckpointDirectory(
+                             context_.data_directory, collection_id)));
   }
 
   void ProbeStorage() override {

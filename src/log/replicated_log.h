@@ -32,6 +32,20 @@ inline constexpr int kMaxRecordedRecoveryCount = 4;
 // The least jump of the log index at a forced recovery.
 inline constexpr LogIndex kForcedRecoveryIndexGap = LogIndex{1} << 32;
 
+// Returns the number of the history that has `index`. It is 0 before the first
+// forced recovery, and rises with each.
+constexpr uint64_t GetHistoryNumber(LogIndex index) {
+  return index / kForcedRecoveryIndexGap;
+}
+
+// Returns the error of a command that is not appended because the state from
+// which it was derived belongs to an earlier history.
+inline absl::Status MakeHistoryChangeError() {
+  return absl::UnavailableError(
+      "a forced recovery has replaced the collection's state during this "
+      "request, which was not applied");
+}
+
 // The deterministic state that a log drives. Called on the event loop.
 class StateMachine {
  public:
@@ -122,6 +136,7 @@ class ReplicatedLog {
   // read index includes it, and this node has applied it; or else the error of
   // ApplyEntry. ResourceExhausted (overload, full disk) means that it will
   // never be applied; after Unavailable or DeadlineExceeded it still may be.
+  // Appends it only to the history that this node has applied at the call.
   Task<absl::StatusOr<LogIndex>> Append(std::string payload,
                                         MonotonicTime deadline) {
     return AppendWithPriority(std::move(payload), DiskPriority::kControl,
@@ -180,6 +195,12 @@ class ReplicatedLog {
   virtual Task<absl::StatusOr<std::optional<LogIndex>>> ForceRecovery(
       std::vector<NodeId> spare_node_ids, ZoneMap zones, bool are_nodes_stopped,
       MonotonicTime deadline) = 0;
+
+  // Call it before removing files that the applied entries up to `index` have
+  // replaced, so that a forced recovery does not return to those files. Yields
+  // false if the removal must be attempted later. A failure to preserve the
+  // entries yields true, since a full disk needs the removal.
+  virtual Task<bool> PreserveEntries(LogIndex index) = 0;
 
   virtual LogStatus GetStatus() const = 0;
 

@@ -176,6 +176,14 @@ Task<bool> Collection::WaitForManifestChange(MonotonicTime deadline) {
   return manifest_changed_.WaitUntil(deadline);
 }
 
+absl::Status Collection::CheckHistory(LogIndex index) const {
+  // Every history starts with the same state.
+  const bool is_current =
+      index == 0 ||
+      GetHistoryNumber(index) == GetHistoryNumber(GetLatestSnapshot().index);
+  return is_current ? absl::OkStatus() : MakeHistoryChangeError();
+}
+
 Task<absl::StatusOr<LogIndex>> Collection::Propose(
     const proto::Command& command, MonotonicTime deadline) {
   absl::StatusOr<std::string> payload = EncodeCommand(command);

@@ -103,6 +103,11 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   // Yields true at the next change of the manifest, or false at `deadline`.
   Task<bool> WaitForManifestChange(MonotonicTime deadline);
 
+  // Returns Unavailable if a forced recovery has followed the snapshot of
+  // `index`. Call it just before appending a command that was derived from that
+  // snapshot before a suspension.
+  absl::Status CheckHistory(LogIndex index) const;
+
   // Appends `command` with the contract of ReplicatedLog::Append.
   Task<absl::StatusOr<LogIndex>> Propose(const proto::Command& command,
                                          MonotonicTime deadline);

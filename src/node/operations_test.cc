@@ -198,6 +198,38 @@ TEST_P(OperationsTest, RecoveryAdoptsSegmentsThatTheLostEntriesHadMoved) {
   }
 }
 
+TEST_P(OperationsTest, RecoveryKeepsRowsWhoseFilesTheLostEntriesHadReplaced) {
+  // Node 2 is a log replica, and misses the replacement of every segment.
+  collection_.SetClientIndex(3);
+  nodes_.CrashNode(2);
+  nodes_.RunFor(5s);
+  ASSERT_OK(collection_.Call(&Service::UpdateCollection, kName,
+                             SettingsUpdate{.replication_factor = 3}));
+  collection_.DeleteRows(0, 100);
+  ASSERT_OK(collection_.Compact(/*is_full=*/true));
+  nodes_.RunFor(30s);
+  for (const size_t node : {0, 1, 3, 4}) nodes_.CrashNode(node);
+  for (const size_t node : {2, 3, 4}) nodes_.StartNode(node);
+  nodes_.RunFor(10s);
+  // A restart alone does not remove the checkpoints.
+  for (const size_t node : {3, 4}) nodes_.RestartNode(node);
+  nodes_.RunFor(10s);
+
+  const CollectionRecovery recovery = Recover(3);
+
+  ASSERT_OK(recovery.error);
+  EXPECT_THAT(recovery.discarded_segments, IsEmpty());
+  ASSERT_TRUE(nodes_.WaitUntilReady());
+  collection_.VerifyRows();
+  nodes_.RunFor(10s);
+  for (const size_t node : {3, 4}) {
+    EXPECT_THAT(nodes_.GetFileSystem(node)
+                    .ListDirectory("/data/spare_checkpoints")
+                    .value_or(std::vector<std::string>()),
+                IsEmpty());
+  }
+}
+
 void RestartWithoutModels(SimulatedNodes& nodes) {
   for (size_t node = 0; node < nodes.GetNodeCount(); ++node) {
     nodes.CrashNode(node);

@@ -249,6 +249,72 @@ TEST_P(RecoveryFenceTest, RowCountForgetsADiscardedDelete) {
   for (int i = 0; i < 10; ++i) collection_.VerifyRows();
 }
 
+// Such a write may have attributes that only the discarded entries declare.
+TEST_P(RecoveryFenceTest, WriteOfTheFormerHistoryDoesNotEnterTheNewOne) {
+  // The second size is encoded off the event loop.
+  const std::vector<size_t> row_counts = {1, 40'000, 1, 1};
+  const size_t former = replicas_[1];
+  CutOff({replicas_[0], former});
+  nodes_.CrashNode(replicas_[0]);
+  ASSERT_OK(Recover(3));
+  const NodeContext& context = nodes_.GetContext(former);
+  auto& disk = dynamic_cast<SimulatedExecutor&>(context.disk_executor);
+  std::vector<absl::Status> statuses;
+  disk.SetExtraDelay(4s);
+  for (const size_t row_count : row_counts) {
+    const RowBatch rows = collection_.GenerateRows(next_row_id_, row_count);
+    Spawn(context.loop,
+          nodes_.GetService(former).UpsertRows(
+              kName, rows.ids, MakeRequestRows(rows), std::nullopt),
+          [&](const auto& index) { statuses.push_back(index.status()); });
+  }
+  disk.SetExtraDelay(0s);
+  nodes_.HealPartitions();
+  ASSERT_TRUE(nodes_.RunUntil(
+      [&] { return statuses.size() == row_counts.size(); }, 1min));
+  for (const absl::Status& status : statuses) {
+    EXPECT_TRUE(absl::IsUnavailable(status)) << status;
+  }
+  collection_.SetClientIndex(former);
+  collection_.VerifyRows();
+  EXPECT_OK(UpsertRow(former));
+}
+
+// Its output may reflect discarded entries.
+TEST_P(RecoveryFenceTest, TransactionOfTheFormerHistoryIsNotCommitted) {
+  const size_t controller = collection_.FindController().value();
+  collection_.SetClientIndex(controller);
+  const auto set_build_delay = [&](Duration delay) {
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      dynamic_cast<SimulatedExecutor&>(
+          nodes_.GetContext(node).background_executor)
+          .SetExtraDelay(delay);
+    }
+  };
+  set_build_delay(45s);
+  proto::Command command;
+  command.mutable_submit_job()->mutable_job()->set_kind(proto::Job::COMPACT);
+  ASSERT_OK(nodes_.RunTask(controller, collection_.GetCollection().Propose(
+                                           command, MonotonicTime::max())));
+  ASSERT_TRUE(collection_.WaitForManifest(
+      [](const auto& manifest) { return !manifest.transactions().empty(); },
+      10s));
+  nodes_.RunFor(1s);
+  set_build_delay(0s);
+  std::vector<size_t> lost = replicas_;
+  std::erase(lost, controller);
+  lost.resize(2);
+  CutOff(lost);
+  ASSERT_OK(Recover(controller));
+  nodes_.HealPartitions();
+  ASSERT_TRUE(collection_.WaitForManifest(
+      [](const auto& manifest) { return !manifest.segments().empty(); }, 5min));
+  EXPECT_GT(GetHistoryNumber(collection_.GetManifest().controller_token()), 0);
+  EXPECT_GT(
+      GetHistoryNumber(collection_.GetManifest().segments(0).base_index()), 0);
+  collection_.VerifyRows();
+}
+
 // A store that was rolled back equals one that has seen no recovery.
 TEST_P(RecoveryFenceTest,
        RolledBackStoreRevivesNoPairWhileTheOtherVotersAreDown) {

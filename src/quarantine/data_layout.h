@@ -13,6 +13,11 @@ inline Path GetLogDirectory(const Path& data_directory, CollectionId id) {
   return data_directory / "logs" / std::to_string(id);
 }
 
+inline Path GetSpareCheckpointDirectory(const Path& data_directory,
+                                        CollectionId id) {
+  return data_directory / "spare_checkpoints" / std::to_string(id);
+}
+
 inline Path GetFileDirectory(const Path& data_directory, CollectionId id) {
   return data_directory / "files" / std::to_string(id);
 }

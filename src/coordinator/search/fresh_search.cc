@@ -50,8 +50,7 @@ bool CanRowsOnlyDisappear(const Snapshot& early, const Snapshot& fresh) {
          HaveEqualAuditedLevels(*fresh.manifest, *early.manifest) &&
          MayHaveFewLiveRows(fresh) == MayHaveFewLiveRows(early) &&
          MayHaveRemovedRows(fresh) == MayHaveRemovedRows(early) &&
-         fresh.index / kForcedRecoveryIndexGap ==
-             early.index / kForcedRecoveryIndexGap;
+         GetHistoryNumber(fresh.index) == GetHistoryNumber(early.index);
 }
 
 // One attempt at the requests of a batch. All its results have the same

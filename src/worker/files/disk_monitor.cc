@@ -71,6 +71,7 @@ Task<> DiskMonitor::ProbeRepeatedly() {
       if (probe_interval_count_++ == kStallIntervalCount &&
           !std::exchange(is_stalled_, true)) {
         LogError("%s", GetMessage(MakeStallError()));
+        on_failure_();
       }
       co_await SleepFor(loop, kProbeInterval);
     }

@@ -16,7 +16,7 @@ namespace sivf {
 // loop. See journal/stalled-disks.md.
 class DiskMonitor {
  public:
-  // Calls `on_failure` after each sync that fails.
+  // Calls `on_failure` after each sync that fails, and when one hangs.
   DiskMonitor(const NodeContext& node, const ClusterDirectory& directory,
               std::function<void()> on_failure);
 

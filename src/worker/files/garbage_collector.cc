@@ -88,7 +88,7 @@ bool IsNeededByOwner(const proto::Manifest& manifest, FileKey key) {
 class RecoveryTracker {
  public:
   bool IsRecoveryRecent(LogIndex index, MonotonicTime now) {
-    const uint64_t history_number = index / kForcedRecoveryIndexGap;
+    const uint64_t history_number = GetHistoryNumber(index);
     if (std::exchange(history_number_, history_number) != history_number) {
       end_time_ = now + kAdoptionPeriod;
     }
@@ -171,6 +171,14 @@ Task<absl::Status> CollectGarbage(CollectionContext& context,
     if (auto lock = context.store.TryLockFile(key)) {
       garbage.emplace_back(key, *std::move(lock));
     }
+  }
+  const auto may_be_replaced = [](const auto& file) {
+    return !file.first.HasIntermediateRows();
+  };
+  if (std::ranges::any_of(garbage, may_be_replaced) &&
+      !co_await context.collection->GetLog().PreserveEntries(
+          context.GetLatestManifest()->commit_index())) {
+    co_return status;
   }
   for (; !garbage.empty(); garbage.pop_back()) {
     status.Update(co_await context.cache.RemoveFile(garbage.back().first));

@@ -33,10 +33,8 @@ bool RowCounter::DeadRows::CanExtendTo(const LiveSegment& live,
                                        LogIndex index) const {
   const proto::SegmentInfo& info = *live.info;
   // A forced recovery may have discarded the changes that marked `rows`.
-  const bool is_same_history = snapshot_index / kForcedRecoveryIndexGap ==
-                               index / kForcedRecoveryIndexGap;
-  return is_same_history && snapshot_index <= index &&
-         marked_count == CountMarkedRows(live) &&
+  return GetHistoryNumber(snapshot_index) == GetHistoryNumber(index) &&
+         snapshot_index <= index && marked_count == CountMarkedRows(live) &&
          base_index == info.base_index() &&
          bitmap_key == GetFileKey(info.delete_bitmap());
 }
