@@ -169,8 +169,12 @@ Task<absl::Status> SegmentMover::operator()(Term& term) {
   const NodeTracker& nodes = term.GetNodes();
   const auto manifest = term.GetManifest();
   const WorkerAvailability workers{
-      nodes.GetLiveNodes(), nodes.SelectResponsive(nodes.GetLiveWorkers(), 0),
-      nodes.GetLostNodes(), nodes.GetDrainingNodes(), nodes.GetWorkerZones()};
+      nodes.GetLiveNodes(),
+      nodes.SelectResponsive(nodes.GetLiveWorkers(), 0),
+      nodes.GetLostNodes(),
+      nodes.GetDrainingNodes(),
+      nodes.GetWorkerZones(),
+      failed_copies_.GetFailedHolders(term.GetCollection()->GetId())};
   std::erase_if(failure_times_, [&](const auto& entry) {
     return FindSegment(*manifest, entry.first) == nullptr;
   });

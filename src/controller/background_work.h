@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 
+#include "controller/failed_copy_tracker.h"
 #include "controller/policy/repair_policy.h"
 #include "controller/term.h"
 
@@ -54,9 +55,13 @@ class SegmentMerger {
 // are neither lost nor draining, or else evens out the workers' rows.
 class SegmentMover {
  public:
+  explicit SegmentMover(FailedCopyTracker& failed_copies)
+      : failed_copies_(failed_copies) {}
+
   Task<absl::Status> operator()(Term& term);
 
  private:
+  FailedCopyTracker& failed_copies_;
   MonotonicTime next_rebalancing_time_;
   bool was_repair_aborted_ = false;  // See TailFlusher::was_aborted_.
   FailureTimes failure_times_;

@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "controller/background_work.h"
+#include "controller/failed_copy_tracker.h"
 #include "controller/history_trimming.h"
 #include "controller/jobs.h"
 #include "controller/pacing.h"
@@ -69,7 +70,8 @@ Task<absl::Status> RunPlanner(Activity& activity, Term& term) {
 
 // The activities exclude each other only through the locks of transactions, so
 // a long merge or job delays no flush.
-Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall) {
+Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall,
+               FailedCopyTracker& failed_copies) {
   std::vector<Task<absl::Status>> activities;
   const auto add_activity = [&](std::string_view name, Activity activity) {
     activities.push_back(RunActivity(*term, name, std::move(activity)));
@@ -83,7 +85,7 @@ Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall) {
   add_activity("transaction abort", AbortOrphanedTransactions);
   add_activity("address refresh", &Term::RefreshAddresses);
   add_activity("log repair", RepairLog);
-  add_planner("segment repair", SegmentMover());
+  add_planner("segment repair", SegmentMover(failed_copies));
   add_activity("extra copies", ExtraCopyBalancer());
   add_planner("training", TrainingScheduler());
   add_activity("flush", TailFlusher());
@@ -113,6 +115,7 @@ class ControllerImpl final : public Controller {
                  node.background_executor,
                  options.min_rewrite_step_bytes},
         recall_(context_, registry),
+        failed_copies_(node, options.repair_delay),
         balancer_(node.loop),
         view_changed_(node.loop) {
     directory.Subscribe([this] { view_changed_.NotifyAll(); });
@@ -141,7 +144,7 @@ class ControllerImpl final : public Controller {
         // The next term does not wait for the pending calls of this one.
         const auto term = std::make_shared<Term>(context_, collection, *token);
         balancer_.AddTerm(term);
-        Spawn(context_.loop, RunTerm(term, recall_));
+        Spawn(context_.loop, RunTerm(term, recall_, failed_copies_));
         while (term->IsActive()) {
           co_await collection->WaitForManifestChange(context_.loop.GetTime() +
                                                      kPollInterval);
@@ -172,6 +175,7 @@ class ControllerImpl final : public Controller {
   NodeTracker nodes_;
   ControllerContext context_;
   RecallCollector recall_;
+  FailedCopyTracker failed_copies_;
   WorkerBalancer balancer_;
   Notifier view_changed_;
 };

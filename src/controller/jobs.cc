@@ -22,6 +22,10 @@ namespace {
 // A job that keeps failing blocks later jobs, so it fails after both limits.
 constexpr Duration kJobRetryTimeout = 2min;
 constexpr int kMinJobAttempts = 3;
+// Both start again after an attempt that has finished tasks, so that separate
+// outages do not add up. Such progress is not committed, and an error that
+// recurs at the same task must still end the job.
+constexpr int kMaxRetryResetCount = 8;
 
 // Leaves time to resume an interrupted import, and bounds how long the parts of
 // an abandoned one occupy disks.
@@ -149,6 +153,7 @@ Task<absl::Status> JobExecutor::operator()(Term& term) {
                                          kBackgroundAddedShare);
   }
   const uint64_t step_count = term.GetRewriteState().committed_step_count;
+  const uint64_t task_count = term.GetFinishedTaskCount();
   absl::Status status = co_await RunJob(term, *job);
   // Only failures without progress in between add up.
   if (term.GetRewriteState().committed_step_count > step_count) {
@@ -156,8 +161,11 @@ Task<absl::Status> JobExecutor::operator()(Term& term) {
   }
   term.GetJobProgress().clear();
   if (!status.ok() && !IsPermanent(status)) {
+    // An attempt that fills the disks always finishes some tasks first.
+    const bool has_progress = term.GetFinishedTaskCount() > task_count &&
+                              !absl::IsResourceExhausted(status);
     if (!term.IsActive() ||
-        !RecordFailure(job->job_id(), term.GetLoop().GetTime())) {
+        !RecordFailure(job->job_id(), term.GetLoop().GetTime(), has_progress)) {
       term.GetJobProgress() = absl::StrFormat(
           "retrying after: %s", EscapeInvalidUtf8(GetMessage(status)));
       co_return status;
@@ -170,9 +178,11 @@ Task<absl::Status> JobExecutor::operator()(Term& term) {
   co_return co_await FinishJob(term, job->job_id(), std::move(status));
 }
 
-bool JobExecutor::RecordFailure(LogIndex job_id, MonotonicTime now) {
-  if (job_id != failing_job_id_) {
-    failing_job_id_ = job_id;
+bool JobExecutor::RecordFailure(LogIndex job_id, MonotonicTime now,
+                                bool has_progress) {
+  const bool is_first = std::exchange(failing_job_id_, job_id) != job_id;
+  if (is_first || (has_progress && reset_count_ < kMaxRetryResetCount)) {
+    reset_count_ = is_first ? 0 : reset_count_ + 1;
     first_failure_time_ = now;
     failure_count_ = 0;
   }

@@ -24,11 +24,13 @@ class JobExecutor {
 
  private:
   // Returns whether the job has been failing for too long to try it again.
-  bool RecordFailure(LogIndex job_id, MonotonicTime now);
+  // `has_progress` tells whether the failed attempt was working until a fault.
+  bool RecordFailure(LogIndex job_id, MonotonicTime now, bool has_progress);
 
   LogIndex failing_job_id_ = 0;
   MonotonicTime first_failure_time_;
   int failure_count_ = 0;
+  int reset_count_ = 0;  // Of the two fields above, by progress.
 };
 
 // Writes the running job's current step to the manifest, at a limited rate.

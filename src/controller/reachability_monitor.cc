@@ -85,8 +85,8 @@ Task<> ReachabilityMonitor::PingRepeatedly(NodeId node_id) {
       loop, Duration(loop.GenerateRandomBits() % kPingInterval.count()));
   while (ShouldPing(node_id)) {
     const MonotonicTime start_time = loop.GetTime();
-    const absl::StatusOr<proto::Ping> response = co_await routes_.GetRpc().Call(
-        node_id, kPing, {}, start_time + kPingTimeout);
+    const absl::StatusOr<proto::Ping> response =
+        co_await routes_.Call(node_id, kPing, {}, start_time + kPingTimeout);
     const bool is_reachable = response.ok() || node_id == node_.node_id;
     SetFailureCount(node_id, is_reachable ? 0 : failure_counts_[node_id] + 1);
     if (response.ok()) {

@@ -76,9 +76,9 @@ Task<> RecallCollector::PollNodes() {
   std::vector<Task<absl::StatusOr<proto::ExchangeRecallResponse>>> calls;
   for (const NodeId& node_id : node_ids) {
     co_await pacer.WaitForStart();
-    calls.push_back(context_.routes.GetRpc().Call(
-        node_id, kExchangeRecall, request,
-        context_.loop.GetTime() + kRecallPollTimeout));
+    calls.push_back(
+        context_.routes.Call(node_id, kExchangeRecall, request,
+                             context_.loop.GetTime() + kRecallPollTimeout));
   }
   const auto responses = co_await WaitForAll(context_.loop, std::move(calls));
 

@@ -98,6 +98,9 @@ class Term {
   // The running job's current step, which is published periodically.
   std::string& GetJobProgress() { return job_progress_; }
 
+  // The worker tasks of all jobs that have succeeded.
+  uint64_t& GetFinishedTaskCount() { return finished_task_count_; }
+
   // Multiplies the timeouts of tasks, and grows when they expire.
   int& GetTimeoutFactor() { return timeout_factor_; }
 
@@ -112,6 +115,7 @@ class Term {
   TransactionTable transactions_;
   RewriteState rewrite_state_;
   std::string job_progress_;
+  uint64_t finished_task_count_ = 0;
   int timeout_factor_ = 1;
 };
 

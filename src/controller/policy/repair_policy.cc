@@ -109,10 +109,40 @@ MonotonicTime FindLastFailureTime(const PlacementGroup& group,
   return time;
 }
 
+// Returns the failed holders of those segments of `group` that have a source.
+NodeIds FindFailedHolders(const PlacementGroup& group,
+                          const WorkerAvailability& workers) {
+  NodeIds node_ids;
+  for (const proto::SegmentInfo* segment : group.segments) {
+    const auto entry = workers.failed_holders.find(segment->segment_id());
+    if (entry == workers.failed_holders.end()) continue;
+    const NodeIds live =
+        FilterNodes(GetHolders(*segment), workers.live_node_ids, true);
+    if (FilterNodes(live, entry->second, false).empty()) continue;
+    for (const NodeId& node_id : FilterNodes(live, entry->second, true)) {
+      if (!ContainsNode(node_ids, node_id)) node_ids.push_back(node_id);
+    }
+  }
+  return node_ids;
+}
+
+// Returns `workers` with `node_ids` draining, and without failed holders.
+WorkerAvailability MarkDraining(const WorkerAvailability& workers,
+                                const NodeIds& node_ids) {
+  WorkerAvailability marked{
+      workers.live_node_ids,
+      FilterNodes(workers.destination_node_ids, node_ids, false),
+      workers.lost_node_ids, workers.draining_node_ids, workers.zones};
+  marked.draining_node_ids.insert(marked.draining_node_ids.end(),
+                                  node_ids.begin(), node_ids.end());
+  return marked;
+}
+
 bool NeedsRepair(const PlacementGroup& group, int replication_factor,
                  const WorkerAvailability& workers) {
   const auto& holders = group.GetAnchor().node_ids();
   return holders.size() < replication_factor ||
+         !FindFailedHolders(group, workers).empty() ||
          (holders.size() > replication_factor && !group.HasExtraCopies()) ||
          std::ranges::any_of(
              holders,
@@ -144,22 +174,30 @@ class MoveBatch {
     for (const proto::SegmentInfo* segment : group.segments) {
       placement_.RemoveSegment(GetHolders(*segment), segment->row_count());
     }
-    const NodeIds shared_holders =
-        ChooseRepairedHolders(group, replication_factor_, workers_, placement_);
+    const NodeIds shared_holders = ChooseHolders(group);
     for (const proto::SegmentInfo* segment : group.segments) {
       // While a holder of the shard is absent, a segment that it lacks keeps
       // its copies elsewhere.
-      AddMove(*segment,
-              CanMove(*segment, shared_holders)
-                  ? shared_holders
-                  : ChooseRepairedHolders({{segment}}, replication_factor_,
-                                          workers_, placement_));
+      AddMove(*segment, CanMove(*segment, shared_holders)
+                            ? shared_holders
+                            : ChooseHolders({{segment}}));
     }
   }
 
   std::vector<SegmentMove> TakeMoves() { return std::move(moves_); }
 
  private:
+  NodeIds ChooseHolders(const PlacementGroup& group) const {
+    const NodeIds failed_ids = FindFailedHolders(group, workers_);
+    if (failed_ids.empty()) {
+      return ChooseRepairedHolders(group, replication_factor_, workers_,
+                                   placement_);
+    }
+    return ChooseRepairedHolders(group, replication_factor_,
+                                 MarkDraining(workers_, failed_ids),
+                                 placement_);
+  }
+
   // Requires a source, responsive destinations, and no fewer live copies.
   bool CanMove(const proto::SegmentInfo& segment,
                const NodeIds& holders) const {

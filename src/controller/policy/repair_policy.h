@@ -19,6 +19,9 @@ struct SegmentMove {
   NodeIds holders;  // After the move.
 };
 
+// For some segments, the holders that cannot restore their copy.
+using FailedHolders = std::map<SegmentId, NodeIds>;
+
 // The nodes with one role: workers, or for PlanLogReplacement log hosts.
 struct WorkerAvailability {
   NodeIds live_node_ids;
@@ -29,6 +32,9 @@ struct WorkerAvailability {
   // Their copies move away, and serve as sources if they are live.
   NodeIds draining_node_ids;
   ZoneMap zones;
+  // A segment or its shard leaves these as if they were draining, provided that
+  // another holder is live.
+  FailedHolders failed_holders;
 };
 
 // When the last failed move of each segment began.

@@ -38,6 +38,23 @@ TEST(RepairPolicyTest, WaitsWithoutALiveHolderOrAReplacementOrTheLock) {
   EXPECT_THAT(PlanRepairs(manifest, {"n1", "n2"}, {"n0"}), IsEmpty());
 }
 
+TEST(RepairPolicyTest, ReplacesAFailedHolderGivenASourceAndADestination) {
+  proto::Manifest manifest = MakeManifest(2, {"n0", "n1"});
+  AddTestSegment(manifest, 1000);
+  const auto plan_repairs = [&](const NodeIds& live, const NodeIds& failed) {
+    return sivf::PlanRepairs(manifest, {.live_node_ids = live,
+                                        .destination_node_ids = live,
+                                        .failed_holders = {{2, failed}}});
+  };
+  EXPECT_THAT(plan_repairs({"n0", "n1", "n2"}, {"n0"}),
+              ElementsAre(SegmentMove{2, {"n1", "n2"}}));
+  EXPECT_THAT(plan_repairs({"n0", "n1"}, {"n0"}), IsEmpty());
+  EXPECT_THAT(plan_repairs({"n0", "n2"}, {"n0"}), IsEmpty());
+  EXPECT_THAT(plan_repairs({"n0", "n1", "n2"}, {"n0", "n1"}), IsEmpty());
+  // The report of a former holder has not expired yet.
+  EXPECT_THAT(plan_repairs({"n0", "n1", "n2"}, {"n2"}), IsEmpty());
+}
+
 TEST(RepairPolicyTest, AddsAsManyCopiesAsThereAreWorkers) {
   EXPECT_THAT(
       PlanRepairs(MakeManifest(4, {"n0", "n1"}), {"n0", "n1", "n2"}, {}),

@@ -25,7 +25,7 @@ Task<WorkerLoads> PollLoads(Term& term) {
   std::vector<Task<absl::StatusOr<proto::ShardLoads>>> calls;
   for (const NodeId& node_id : workers) {
     co_await pacer.WaitForStart();
-    calls.push_back(term.GetContext().routes.GetRpc().Call(
+    calls.push_back(term.GetContext().routes.Call(
         node_id, kTakeShardLoads, request, loop.GetTime() + kLoadPollTimeout));
   }
   for (size_t i = 0; i < workers.size(); ++i) {

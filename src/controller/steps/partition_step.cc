@@ -184,9 +184,28 @@ Task<> RowPartition::ForgetLostRuns() {
     if (!found.ok()) continue;
     run_ids.insert(found->run_ids().begin(), found->run_ids().end());
   }
-  for (Run& run : runs_) {
-    if (!run_ids.contains(run.run_id)) run.node_id.clear();
+  // A failing disk reveals its unreadable runs only one at a time, and each
+  // costs the builders an attempt. So one loss discards all runs of the worker.
+  std::set<NodeId> failed_ids;
+  for (const Run& run : runs_) {
+    if (!run.node_id.empty() && !run_ids.contains(run.run_id)) {
+      failed_ids.insert(run.node_id);
+    }
   }
+  for (const NodeId& node_id : failed_ids) ++loss_counts_[node_id];
+  for (Run& run : runs_) {
+    if (failed_ids.contains(run.node_id)) run.node_id.clear();
+  }
+}
+
+absl::StatusOr<NodeId> RowPartition::ChooseRunHolder(
+    const NodeId& preferred_id) const {
+  SIVF_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope_.term));
+  return *std::ranges::min_element(workers, {}, [&](const NodeId& node_id) {
+    const auto entry = loss_counts_.find(node_id);
+    return std::pair(entry == loss_counts_.end() ? 0 : entry->second,
+                     node_id != preferred_id);
+  });
 }
 
 Task<absl::Status> RowPartition::CreateMissingRuns() {
@@ -214,7 +233,7 @@ Task<absl::Status> RowPartition::CreateMissingRuns() {
 
 Task<absl::Status> RowPartition::CreateRun(const Scope& scope, size_t index,
                                            NodeId node_id) {
-  SIVF_CO_ASSIGN_OR_RETURN(node_id, ChooseWorker(scope.term, node_id));
+  SIVF_CO_ASSIGN_OR_RETURN(node_id, ChooseRunHolder(node_id));
   proto::PartitionRowsRequest request;
   *request.mutable_model() = model_;
   request.set_indexes_ids(may_repeat_ids_);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -14,7 +15,8 @@
 namespace sivf {
 
 // The runs of some import parts or segments. A run has one copy, and is created
-// again from its sources if that is lost. Use it on the event loop.
+// again from its sources, on another worker, if that is lost. Use it on the
+// event loop.
 class RowPartition {
  public:
   // Each of `inputs` has one source. If `may_repeat_ids`, they are the parts of
@@ -48,6 +50,8 @@ class RowPartition {
   Task<absl::Status> RestoreRuns();
   Task<> ForgetLostRuns();
   Task<absl::Status> CreateMissingRuns();
+  // Returns one of the workers that have lost runs least often.
+  absl::StatusOr<NodeId> ChooseRunHolder(const NodeId& preferred_id) const;
   Task<absl::Status> CreateRun(const Scope& scope, size_t index,
                                NodeId node_id);
   Task<absl::Status> JoinIds(const std::vector<proto::RunSet>& run_sets);
@@ -60,6 +64,7 @@ class RowPartition {
   std::vector<Run> runs_;
   std::vector<proto::RunSet> run_sets_;  // Of the last complete set of runs.
   std::vector<uint64_t> list_row_counts_;
+  std::map<NodeId, int> loss_counts_;  // How often each worker lost runs.
   Semaphore mutex_;
   bool needs_check_ = true;
   bool needs_join_ = false;

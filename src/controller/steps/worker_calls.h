@@ -82,8 +82,7 @@ Task<absl::StatusOr<Response>> CallWorker(const Scope& scope, NodeId node_id,
   const int timeout_factor = scope.term.GetTimeoutFactor();
   const MonotonicTime deadline = loop.GetTime() + (timeout_factor * timeout);
   Spawn(loop,
-        scope.term.GetContext().routes.GetRpc().Call(node_id, method, request,
-                                                     deadline),
+        scope.term.GetContext().routes.Call(node_id, method, request, deadline),
         [call](absl::StatusOr<Response> response) {
           call->response = std::move(response);
           call->finished.NotifyAll();
@@ -98,6 +97,7 @@ Task<absl::StatusOr<Response>> CallWorker(const Scope& scope, NodeId node_id,
     co_return internal::RecordCallFailure(scope, node_id,
                                           call->response->status());
   }
+  if (scope.job_id != 0) ++scope.term.GetFinishedTaskCount();
   co_return *std::move(call->response);
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/logging.h"
 #include "metadata/manifest.h"
+#include "metadata/repair_methods.h"
 
 namespace sivf {
 namespace {
@@ -127,6 +128,9 @@ Task<> Reconciler::FollowManifest() {
     std::erase_if(load_errors_, [&](const auto& entry) {
       return !pending_files_.contains(entry.first);
     });
+    if (!load_errors_.empty() && !std::exchange(is_reporting_, true)) {
+      Spawn(context_->node.loop, ReportFailedCopies());
+    }
     co_await context_->collection->WaitForManifestChange(
         context_->node.loop.GetTime() + kPollInterval);
   }
@@ -160,6 +164,32 @@ Task<> Reconciler::FenceLostFiles() {
   co_await context_->collection->FenceEarlierProcess();
   fenced_loss_count_ = loss_count;
   is_fencing_ = false;
+}
+
+Task<> Reconciler::ReportFailedCopies() {
+  const auto self = shared_from_this();
+  EventLoop& loop = context_->node.loop;
+  while (!load_errors_.empty() && !context_->collection->IsClosed()) {
+    const MonotonicTime deadline = loop.GetTime() + kFailedCopyReportInterval;
+    proto::ReportFailedCopiesRequest request;
+    request.set_collection_id(context_->collection->GetId());
+    request.set_node_id(context_->node.node_id);
+    const auto manifest = context_->GetLatestManifest();
+    for (const auto* segment : held_segments_.ListSegments(manifest)) {
+      if (load_errors_.contains(GetFileKey(segment->file()))) {
+        request.add_segment_ids(segment->segment_id());
+      }
+    }
+    const auto view = context_->directory.GetView();
+    if (!request.segment_ids().empty() && view != nullptr &&
+        !view->controller_node_id.empty()) {
+      (co_await context_->peer_rpc.Call(view->controller_node_id,
+                                        kReportFailedCopies, request, deadline))
+          .IgnoreError();
+    }
+    co_await SleepFor(loop, deadline - loop.GetTime());
+  }
+  is_reporting_ = false;
 }
 
 void Reconciler::StartModelLoad(const proto::ModelInfo& info) {

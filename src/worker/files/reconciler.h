@@ -36,6 +36,10 @@ class Reconciler : public std::enable_shared_from_this<Reconciler> {
   // confirmed.
   Task<> FenceLostFiles();
 
+  // Names the segments whose last load has failed to the controller, which then
+  // moves them to another worker. Ends once there is none.
+  Task<> ReportFailedCopies();
+
   // Returns whether `file` is loaded, and durable on disk as far as is known.
   bool IsStored(const proto::FileReference& file) const;
 
@@ -72,6 +76,7 @@ class Reconciler : public std::enable_shared_from_this<Reconciler> {
   // The value of FileCache::GetLossCount that the latest fence covers.
   uint64_t fenced_loss_count_ = 0;
   bool is_fencing_ = false;
+  bool is_reporting_ = false;
 };
 
 }  // namespace sivf

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <map>
+#include <utility>
+
+#include "cluster/node_context.h"
+#include "controller/policy/repair_policy.h"
+#include "metadata/repair_methods.h"
+
+namespace sivf {
+
+// Knows the copies of segments that live holders cannot restore, as with a
+// corrupt inode or a full disk. Use it on the event loop. See
+// journal/bug-unrestorable-copy.md.
+class FailedCopyTracker {
+ public:
+  // Serves the workers' reports.
+  FailedCopyTracker(const NodeContext& node, Duration repair_delay);
+
+  FailedCopyTracker(const FailedCopyTracker&) = delete;
+  FailedCopyTracker& operator=(const FailedCopyTracker&) = delete;
+
+  // Returns the copies that have been reported for at least `repair_delay`.
+  FailedHolders GetFailedHolders(CollectionId collection_id);
+
+ private:
+  struct Report {
+    MonotonicTime arrival_time;
+    std::map<SegmentId, MonotonicTime> first_report_times;
+  };
+
+  Task<absl::StatusOr<proto::ReportFailedCopiesResponse>> RecordReport(
+      proto::ReportFailedCopiesRequest request);
+  void RemoveExpiredReports();
+
+  EventLoop& loop_;
+  const Duration repair_delay_;
+  std::map<std::pair<CollectionId, NodeId>, Report> reports_;
+};
+
+}  // namespace sivf
