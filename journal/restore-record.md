@@ -18,9 +18,14 @@ and only a restore of the same backup inherited it. [Five bugs](bug-restore-outl
 - A restore does not add its own IDs to the record or to competing attempts, which its publication ends.
 
 **Older logs** must apply as before, on nodes that replay them from different checkpoints. The rules therefore depend on the presence of the record's job, which only new fields create: of the catalog entry,
-of `SubmitJob`, and of `ClaimCollection`. The first claim after an upgrade adopts the earliest placeholder or attempt. If none is left, the record is marked `lacks_earlier_writes`, and restores are refused if the collection was ever written.
+of `SubmitJob`, and of `ClaimCollection`. The first claim after an upgrade adopts the earliest placeholder or attempt. If none is left, the record is marked `lacks_earlier_writes`, and restores are refused if the collection was ever written or has imported rows.
 
 **Costs.** While an attempt runs, a spill is written twice, once per million written IDs. A restore that nobody repeats keeps up to 64 MB of updates and 1,024 files until it is abandoned; before, they expired after an hour.
 Writes to other collections test one more flag.
+
+**A wrong guess.** The first version took every backup to precede the record. An independent model-run test of the fix repeated a broken pipe, which takes a new backup, beside dual writes.
+A delete by filter was replayed on rows that a later update had made match, and 100 of 950 rows were lost. The record now names its first backup. Any other one has the [check of an import](model-switch.md),
+for the writes before its job. That can also refuse an older backup, since nothing relates a backup's version to this log.
+`test_newer_backup_is_refused_only_if_a_filter_could_select_other_rows` shows it, and `ImportReplayTest` no longer exempts every restore.
 
 **A trap.** The record's job must not count as an owner of unpublished files, or the drain of a dead node would wait forever for a job that nobody can cancel.

@@ -80,6 +80,34 @@ def test_patched_settings_win_over_the_backup(failed_restore):
     assert {name: description[name] for name in settings} == settings
 
 
+@pytest.mark.parametrize("is_update_first", [False, True])
+def test_newer_backup_is_refused_only_if_a_filter_could_select_other_rows(
+    collection,
+    target,  # noqa: F811
+    is_update_first,
+):
+    collection.create(DIMENSION, attributes={"stock": "integer"})
+    rows = [{"id": i, "vector": [i] * DIMENSION, "attributes": {"stock": i % 2}} for i in range(10)]
+    collection.post("upsert", rows=rows)
+    first_stream = run_with_stream("backup", collection).stdout
+    assert run_with_stream("restore", target, input=first_stream[:-1]).returncode == 1
+    writes = [
+        ("delete", {"filter": {"field": "stock", "eq": 0}}),
+        ("update", {"rows": [{"id": 1, "attributes": {"stock": 0}}]}),
+    ]
+    for action, fields in reversed(writes) if is_update_first else writes:
+        for subject in (collection, target):
+            subject.post(action, **fields)
+
+    result = run_with_stream("restore", target, input=run_with_stream("backup", collection).stdout)
+
+    assert (result.returncode == 0) == is_update_first
+    if not is_update_first:
+        assert b"unknown whether that row matched" in result.stderr
+        restore_stream(target, first_stream)
+    assert target.get_rows(range(10)) == collection.get_rows(range(10))
+
+
 def test_model_that_writes_have_trained_does_not_displace_the_saved_one(collection, target):  # noqa: F811
     vectors = generate_vectors(3000, DIMENSION, seed=1)
     import_vectors(collection, vectors[:2000], centroids=vectors[:9])

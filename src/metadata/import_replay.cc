@@ -133,7 +133,9 @@ absl::Status CheckEditsAreReplayable(const proto::Job& job,
   const LogIndex rank_index = GetRankIndex(job);
   const LogIndex last_index =
       job.rows_precede_job() ? job.job_id() : UINT64_MAX;
-  if (!job.has_import_record() || !job.restore_token().empty() ||
+  const bool rows_precede_rank =
+      !job.restore_token().empty() && !job.rows_precede_job();
+  if (!job.has_import_record() || rows_precede_rank ||
       edits.GetLoadAfter(rank_index).filter_weight ==
           edits.GetLoadAfter(last_index).filter_weight) {
     return absl::OkStatus();

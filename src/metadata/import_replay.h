@@ -14,9 +14,10 @@ namespace sivf {
 // of `rows`, a normalized part of `job`, than it had in their source.
 //
 // The rows were read after the job's rank, and before its creation if it has
-// `rows_precede_job`, or else before the end of `edits`. A restore's rows
-// precede its rank. If a write by filter is in that range, this costs as much
-// as applying the range to `rows`, and otherwise logarithmic time.
+// `rows_precede_job`, or else before the end of `edits`. A restore without
+// that flag has the backup that started its record, whose rows precede its
+// rank. If a write by filter is in that range, this costs as much as applying
+// the range to `rows`, and otherwise logarithmic time.
 absl::Status CheckEditsAreReplayable(const proto::Job& job,
                                      const EditSnapshot& edits,
                                      const proto::Rows& rows);

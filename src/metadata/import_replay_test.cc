@@ -91,6 +91,8 @@ TEST(ImportReplayTest, IgnoresTheEditsThatTheRowsCannotContain) {
   job.set_job_id(kJobId + 4);
   EXPECT_FALSE(CheckRow(0, edits, job).ok());
   job.set_restore_token("backup");
+  EXPECT_FALSE(CheckRow(0, edits, job).ok());
+  job.set_rows_precede_job(false);
   EXPECT_OK(CheckRow(0, edits, job));
 }
 

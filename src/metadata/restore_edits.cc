@@ -19,7 +19,8 @@ constexpr LogIndex kRestoreRecordJobId = 1;
 constexpr int kRefusalCode = static_cast<int>(absl::StatusCode::kAlreadyExists);
 
 bool IsUnpublishedRestore(const proto::Job& job) {
-  return job.has_import_record() && !job.restore_token().empty();
+  return job.has_import_record() && !job.restore_token().empty() &&
+         !job.is_restore_record();
 }
 
 proto::Job MakeUploadingImport(LogIndex job_id) {
@@ -51,14 +52,17 @@ void RemoveRecordJobs(proto::Manifest& manifest) {
              jobs.end());
 }
 
-// Returns the new record's job. `record` has the writes after `rank_index`.
-proto::Job& StartRestoring(LogIndex rank_index, proto::ImportRecord record,
+// Returns the new record's job. `record` has the writes after `rank_index`,
+// which all follow the backup of `restore_token`.
+proto::Job& StartRestoring(std::string restore_token, LogIndex rank_index,
+                           proto::ImportRecord record,
                            proto::Manifest& manifest) {
   RemoveRecordJobs(manifest);
   manifest.set_is_restoring(true);
   proto::Job& job = *manifest.add_jobs();
   job = MakeUploadingImport(kRestoreRecordJobId);
   job.set_is_restore_record(true);
+  job.set_restore_token(std::move(restore_token));
   job.set_rank_index(rank_index);
   *job.mutable_import_record() = std::move(record);
   auto& jobs = *manifest.mutable_jobs();
@@ -106,7 +110,8 @@ absl::Status StartFirstAttempt(const proto::SubmitJob& command,
   // Release 0.3.0 left an unfinished restore without `is_restoring`.
   if (const proto::Job* attempt =
           FindRestore(manifest, command.job().restore_token())) {
-    StartRestoring(GetRankIndex(*attempt), attempt->import_record(), manifest);
+    StartRestoring(attempt->restore_token(), GetRankIndex(*attempt),
+                   attempt->import_record(), manifest);
     return absl::OkStatus();
   }
   SIVF_RETURN_IF_ERROR(CheckUnused(tail_row_count, manifest));
@@ -116,7 +121,8 @@ absl::Status StartFirstAttempt(const proto::SubmitJob& command,
         "`sivf restore` of release 0.3.0 cannot restore into an existing "
         "collection; use the command of the nodes' release");
   }
-  StartRestoring(index, MakeEmptyRecord(index, /*has_no_rows=*/true), manifest);
+  StartRestoring(command.job().restore_token(), index,
+                 MakeEmptyRecord(index, /*has_no_rows=*/true), manifest);
   return absl::OkStatus();
 }
 
@@ -156,7 +162,8 @@ void InitializeRestoring(const proto::CatalogEntry& entry,
   const proto::ImportRecord record =
       MakeEmptyRecord(kRestoreRecordJobId, entry.has_restore_record());
   if (entry.has_restore_record()) {
-    StartRestoring(kRestoreRecordJobId, record, manifest);
+    StartRestoring(entry.restore_token(), kRestoreRecordJobId, record,
+                   manifest);
     return;
   }
   proto::Job& job = *manifest.add_jobs();
@@ -177,11 +184,14 @@ void AdoptRestoreRecord(LogIndex index, proto::Manifest& manifest) {
     }
   }
   if (earliest != nullptr) {
-    StartRestoring(GetRankIndex(*earliest), earliest->import_record(),
-                   manifest);
+    StartRestoring(earliest->restore_token(), GetRankIndex(*earliest),
+                   earliest->import_record(), manifest);
     return;
   }
-  StartRestoring(index, MakeEmptyRecord(index, /*has_no_rows=*/false), manifest)
+  // Any import leaves a model. The coordinator checks for other writes.
+  const bool has_no_rows = manifest.current_fingerprint().empty();
+  StartRestoring(/*restore_token=*/"", index,
+                 MakeEmptyRecord(index, has_no_rows), manifest)
       .set_lacks_earlier_writes(true);
 }
 
@@ -194,6 +204,13 @@ absl::Status SubmitRestore(const proto::SubmitJob& command,
         StartFirstAttempt(command, tail_row_count, index, manifest));
   }
   const proto::Job source = *FindRestoreRecord(manifest);
+  if (source.lacks_earlier_writes() &&
+      !source.import_record().has_only_later_rows()) {
+    return absl::AlreadyExistsError(
+        "the collection has rows that followed the start of an earlier "
+        "restore, whose record has ended, so this one could replace them; "
+        "restore under another name, or delete the collection");
+  }
   const std::string& restore_token = command.job().restore_token();
   if (const proto::Job* attempt = FindRestore(manifest, restore_token)) {
     SIVF_RETURN_IF_ERROR(
@@ -209,6 +226,8 @@ absl::Status SubmitRestore(const proto::SubmitJob& command,
   job.set_replaces_no_rows(command.job().replaces_no_rows());
   job.set_restore_token(restore_token);
   job.set_rank_index(source.rank_index());
+  // Another backup may already have the effects of recorded writes.
+  job.set_rows_precede_job(restore_token != source.restore_token());
   job.set_has_started_restoring(source.rank_index() == index &&
                                 !source.lacks_earlier_writes());
   *job.mutable_import_record() = source.import_record();

@@ -237,5 +237,18 @@ TEST_F(RestoreRecordTest, MarksARecordThatThePreviousReleaseHasDiscarded) {
   EXPECT_TRUE(FindRestoreRecord(GetManifest())->lacks_earlier_writes());
 }
 
+TEST_F(RestoreRecordTest, RefusesARestoreAfterAnImportWhoseRecordWasDiscarded) {
+  CreateCollection("starts_restoring: true restore_token: 'first'");
+  ASSERT_OK(Apply("submit_job { job { kind: IMPORT import_record {} } }"));
+  ASSERT_OK(PublishImport(
+      index_,
+      "added_models { fingerprint: 'f' } current_fingerprint: 'f' "
+      "earlier_imports { job_id: 1 }"));
+  ASSERT_OK(EndJob(GetManifest().jobs(0).job_id(), StatusCode::kCancelled));
+  ClaimCollection();
+  EXPECT_THAT(SubmitRestoreJob("first"),
+              IsError(StatusCode::kAlreadyExists, "whose record has ended"));
+}
+
 }  // namespace
 }  // namespace sivf
