@@ -553,6 +553,8 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 
 ### Overload and latency
 
+[overload-ends-grpc-streams](bug-overload-ends-grpc-streams.md),
+[added-workers-change-hits](bug-added-workers-change-hits.md),
 [filters-block-nodes](bug-filters-block-nodes.md),
 [batch-with-attributes-refuses-searches](bug-batch-with-attributes-refuses-searches.md),
 [cheap-filter-is-refused](bug-cheap-filter-is-refused.md),

@@ -36,7 +36,22 @@ std::string FrameGrpcMessage(const google::protobuf::MessageLite& message) {
 
 void GrpcMessageReader::Append(std::string_view bytes) {
   buffer_.erase(0, std::exchange(offset_, 0));
-  buffer_ += bytes;
+  const size_t skipped_bytes = std::min(discarded_bytes_, bytes.size());
+  discarded_bytes_ -= skipped_bytes;
+  buffer_ += bytes.substr(skipped_bytes);
+}
+
+std::string_view GrpcMessageReader::PeekMessage() const {
+  return std::string_view(buffer_).substr(
+      std::min(offset_ + kPrefixBytes, buffer_.size()));
+}
+
+void GrpcMessageReader::DiscardMessage() {
+  const auto* const prefix = reinterpret_cast<uint8_t*>(&buffer_[offset_]);
+  discarded_bytes_ =
+      boost::endian::load_big_u32(prefix + 1) - PeekMessage().size();
+  std::string().swap(buffer_);
+  offset_ = 0;
 }
 
 absl::StatusOr<std::optional<std::string>> GrpcMessageReader::TakeMessage(

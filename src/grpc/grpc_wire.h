@@ -30,11 +30,18 @@ class GrpcMessageReader {
   absl::StatusOr<std::optional<std::string>> TakeMessage(
       size_t max_message_bytes);
 
+  // Both require that TakeMessage has returned nothing. The first returns the
+  // received part of the incomplete message. The second requires that this is
+  // not empty, and also discards the rest of the message as it arrives.
+  std::string_view PeekMessage() const;
+  void DiscardMessage();
+
   size_t GetBufferedBytes() const { return buffer_.size() - offset_; }
 
  private:
   std::string buffer_;
-  size_t offset_ = 0;  // Of the next message's prefix.
+  size_t offset_ = 0;           // Of the next message's prefix.
+  size_t discarded_bytes_ = 0;  // That have yet to arrive.
 };
 
 // Returns the value of a grpc-timeout header, clamped to a year.

@@ -92,6 +92,26 @@ struct StreamEncoder {
   uint64_t request_id = 0;
 };
 
+// A StreamRequest has at most its ID before the operation.
+struct StreamRequestHead {
+  std::optional<uint64_t> request_id;
+  uint32_t field_number = 0;  // Of the operation.
+};
+
+StreamRequestHead ReadStreamRequestHead(std::string_view message) {
+  constexpr int kWireTypeBitCount = 3;
+  google::protobuf::io::CodedInputStream input(
+      reinterpret_cast<const uint8_t*>(message.data()),
+      static_cast<int>(message.size()));
+  const uint32_t field_number = input.ReadTag() >> kWireTypeBitCount;
+  uint64_t request_id = 0;
+  if (field_number != v1::StreamRequest::kRequestIdFieldNumber ||
+      !input.ReadVarint64(&request_id)) {
+    return {.field_number = field_number};
+  }
+  return {request_id, input.ReadTag() >> kWireTypeBitCount};
+}
+
 GrpcReply MakeFixedReply(GrpcResponse response) {
   return {[response = std::move(response)](Duration /*server_time*/) {
     return response;
@@ -430,18 +450,16 @@ absl::StatusOr<const GrpcMethod*> FindGrpcMethod(std::string_view path) {
 
 bool IsSearchMessage(const GrpcMethod& method, std::string_view message) {
   if (!method.is_streaming) return method.name.starts_with("Search");
-  // A StreamRequest has at most its ID before the operation.
-  constexpr int kWireTypeBitCount = 3;
-  google::protobuf::io::CodedInputStream input(
-      reinterpret_cast<const uint8_t*>(message.data()),
-      static_cast<int>(message.size()));
-  uint32_t field_number = input.ReadTag() >> kWireTypeBitCount;
-  if (uint64_t request_id = 0;
-      field_number == v1::StreamRequest::kRequestIdFieldNumber &&
-      input.ReadVarint64(&request_id)) {
-    field_number = input.ReadTag() >> kWireTypeBitCount;
-  }
-  return field_number == v1::StreamRequest::kSearchFieldNumber;
+  return ReadStreamRequestHead(message).field_number ==
+         v1::StreamRequest::kSearchFieldNumber;
+}
+
+std::optional<std::string> EncodeStreamRefusal(std::string_view prefix,
+                                               const absl::Status& error) {
+  const std::optional<uint64_t> request_id =
+      ReadStreamRequestHead(prefix).request_id;
+  if (!request_id.has_value()) return std::nullopt;
+  return *StreamEncoder{*request_id}(absl::StatusOr<LogIndex>(error), {});
 }
 
 }  // namespace sivf

@@ -62,4 +62,9 @@ absl::StatusOr<const GrpcMethod*> FindGrpcMethod(std::string_view path);
 // time.
 bool IsSearchMessage(const GrpcMethod& method, std::string_view message);
 
+// Returns the response with `error` to a StreamRequest of which `prefix` has
+// arrived, or nothing if that does not begin with the request's ID.
+std::optional<std::string> EncodeStreamRefusal(std::string_view prefix,
+                                               const absl::Status& error);
+
 }  // namespace sivf

@@ -1,6 +1,7 @@
 #include "api/grpc/grpc_session.h"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "absl/strings/str_join.h"
@@ -12,6 +13,9 @@ namespace {
 
 // The connection count bounds the memory of this much incomplete input.
 constexpr size_t kMaxUnaccountedBytes = size_t{128} << 10;
+
+// A tag and a varint.
+constexpr size_t kMaxRequestIdBytes = 11;
 
 // Clients refuse trailers above 8 KiB.
 constexpr size_t kMaxStatusMessageBytes = 700;
@@ -79,13 +83,13 @@ std::vector<GrpcRequest> GrpcSession::TakeRequests(
     call.is_readable = false;
     absl::StatusOr<std::optional<std::string>> message = TakeMessage(call);
     if (!message.ok()) {
-      FinishCall(stream_id, message.status());
+      FailInput(stream_id, call, message.status());
     } else if (message->has_value()) {
       absl::StatusOr<Caller> caller =
           call.method == nullptr ? Caller()
                                  : keys_.Authenticate(call.bearer_token);
       if (!caller.ok()) {
-        FinishCall(stream_id, caller.status());
+        FailInput(stream_id, call, caller.status());
         continue;
       }
       const size_t message_bytes = (*message)->size();
@@ -100,7 +104,7 @@ std::vector<GrpcRequest> GrpcSession::TakeRequests(
       MarkReadable(stream_id, call);
     } else if (!memory_status.ok() && call.buffered_bytes > 0 &&
                buffered_bytes_ > kMaxUnaccountedBytes) {
-      FinishCall(stream_id, memory_status);
+      RefuseIncompleteMessage(stream_id, call, memory_status);
     } else {
       http2_.ReleaseWindow(stream_id,
                            std::exchange(call.withheld_window_bytes, 0));
@@ -116,10 +120,12 @@ void GrpcSession::CompleteRequest(GrpcRequestHandle handle,
   pending_request_bytes_ -= handle.message_bytes;
   Call* const call = FindCall(handle.stream_id);
   if (call == nullptr) return;
-  if (!response.ok()) return FinishCall(handle.stream_id, response.status());
+  --call->pending_request_count;
+  if (!response.ok()) {
+    return FailInput(handle.stream_id, *call, response.status());
+  }
   StartResponse(handle.stream_id, *call);
   http2_.SendData(handle.stream_id, *std::move(response));
-  --call->pending_request_count;
   FinishCallIfDrained(handle.stream_id, *call);
 }
 
@@ -188,15 +194,20 @@ void GrpcSession::HandleHeadersEnd(Http2StreamId stream_id) {
 
 void GrpcSession::HandleData(Http2StreamId stream_id, std::string_view bytes) {
   Call* const call = FindCall(stream_id);
-  if (call == nullptr) return http2_.ReleaseWindow(stream_id, bytes.size());
+  if (call == nullptr || !call->input_error.ok()) {
+    return http2_.ReleaseWindow(stream_id, bytes.size());
+  }
+  size_t added_bytes = bytes.size();
   if (call->json_headers == nullptr) {
+    const size_t previous_bytes = call->reader.GetBufferedBytes();
     call->reader.Append(bytes);
+    added_bytes = call->reader.GetBufferedBytes() - previous_bytes;
   } else {
     call->next_message->append(bytes);
   }
   call->withheld_window_bytes += bytes.size();
-  call->buffered_bytes += bytes.size();
-  buffered_bytes_ += bytes.size();
+  call->buffered_bytes += added_bytes;
+  buffered_bytes_ += added_bytes;
   MarkReadable(stream_id, *call);
   if (call->json_headers == nullptr) return;
   // No public route has a body, so a client without a key occupies no memory.
@@ -299,6 +310,12 @@ bool GrpcSession::IsSaturated() const {
          http2_.GetUnsentBytes() >= kMaxUnsentBytes;
 }
 
+void GrpcSession::CountBufferedBytes(Call& call) {
+  const size_t remaining_bytes = call.reader.GetBufferedBytes();
+  buffered_bytes_ -=
+      std::exchange(call.buffered_bytes, remaining_bytes) - remaining_bytes;
+}
+
 absl::StatusOr<std::optional<std::string>> GrpcSession::TakeMessage(
     Call& call) {
   if (call.json_headers != nullptr) return TakeJsonBody(call);
@@ -320,8 +337,7 @@ absl::StatusOr<std::optional<std::string>> GrpcSession::TakeMessage(
         "%s has several request messages, expected one", call.method->name));
   }
   if (is_unary && !call.has_input_ended) return std::nullopt;
-  buffered_bytes_ -=
-      std::exchange(call.buffered_bytes, remaining_bytes) - remaining_bytes;
+  CountBufferedBytes(call);
   return std::exchange(call.next_message, std::nullopt);
 }
 
@@ -331,11 +347,39 @@ std::optional<std::string> GrpcSession::TakeJsonBody(Call& call) {
   return std::exchange(call.next_message, std::nullopt);
 }
 
+void GrpcSession::RefuseIncompleteMessage(Http2StreamId stream_id, Call& call,
+                                          const absl::Status& error) {
+  if (call.method == nullptr || !call.method->is_streaming) {
+    return FinishCall(stream_id, error);
+  }
+  const std::string_view prefix = call.reader.PeekMessage();
+  if (prefix.size() >= kMaxRequestIdBytes) {
+    std::optional<std::string> refusal = EncodeStreamRefusal(prefix, error);
+    if (!refusal.has_value()) return FailInput(stream_id, call, error);
+    http2_.SendData(stream_id, *std::move(refusal));
+    call.reader.DiscardMessage();
+    CountBufferedBytes(call);
+  }
+  http2_.ReleaseWindow(stream_id, std::exchange(call.withheld_window_bytes, 0));
+}
+
+// The status of a stream must not stand for a write that it has started.
+void GrpcSession::FailInput(Http2StreamId stream_id, Call& call,
+                            const absl::Status& error) {
+  call.input_error.Update(error);
+  // An assignment would keep the buffer's allocation.
+  std::ignore = std::exchange(call.reader, {});
+  call.next_message.reset();
+  CountBufferedBytes(call);
+  http2_.ReleaseWindow(stream_id, std::exchange(call.withheld_window_bytes, 0));
+  FinishCallIfDrained(stream_id, call);
+}
+
 void GrpcSession::FinishCallIfDrained(Http2StreamId stream_id,
                                       const Call& call) {
-  if (call.has_input_ended && call.buffered_bytes == 0 &&
-      call.pending_request_count == 0) {
-    FinishCall(stream_id, absl::OkStatus());
+  if ((call.has_input_ended || !call.input_error.ok()) &&
+      call.buffered_bytes == 0 && call.pending_request_count == 0) {
+    FinishCall(stream_id, call.input_error);
   }
 }
 

@@ -60,7 +60,8 @@ class GrpcSession final : private Http2Listener {
   void Receive(std::string_view bytes, MonotonicTime now);
 
   // Removes and returns the complete requests. If `memory_status` is not OK,
-  // calls whose incomplete messages occupy much memory fail with it.
+  // calls whose incomplete messages occupy much memory fail with it. On a
+  // stream, only that request does.
   std::vector<GrpcRequest> TakeRequests(MonotonicTime now,
                                         const absl::Status& memory_status);
 
@@ -129,6 +130,9 @@ class GrpcSession final : private Http2Listener {
     bool is_readable = false;  // Whether it is in `readable_stream_ids_`.
     bool has_input_ended = false;
     bool has_response_started = false;
+    // Unless OK, further input is discarded, and the stream ends with it once
+    // its pending requests are answered.
+    absl::Status input_error;
   };
 
   void HandleHeader(Http2StreamId stream_id, std::string_view name,
@@ -145,12 +149,18 @@ class GrpcSession final : private Http2Listener {
   void MarkReadable(Http2StreamId stream_id, Call& call);
   void StartResponse(Http2StreamId stream_id, Call& call);  // Idempotent.
   bool IsSaturated() const;
+  // Stops counting all bytes of `call` but those in its reader.
+  void CountBufferedBytes(Call& call);
 
   // Returns the next message that `call` may execute, if there is one.
   absl::StatusOr<std::optional<std::string>> TakeMessage(Call& call);
   std::optional<std::string> TakeJsonBody(Call& call);
 
   // These may destroy `call`.
+  void RefuseIncompleteMessage(Http2StreamId stream_id, Call& call,
+                               const absl::Status& error);
+  void FailInput(Http2StreamId stream_id, Call& call,
+                 const absl::Status& error);
   void FinishCallIfDrained(Http2StreamId stream_id, const Call& call);
   void FinishCall(Http2StreamId stream_id, const absl::Status& status);
   void FinishJsonCall(Http2StreamId stream_id, ApiResponse response);

@@ -4,6 +4,7 @@
 
 #include "base/test_support.h"
 #include "grpc/test_peer.h"
+#include "sivf/v1/vector_search.pb.h"
 
 namespace sivf {
 namespace {
@@ -275,6 +276,42 @@ TEST_F(GrpcSessionTest, RefusesOnlyLargeMessagesWithoutMemory) {
             memory_status_);
   client_.SendCall("Search", message_);
   EXPECT_THAT(ExchangeBytes(), SizeIs(1));
+}
+
+TEST_F(GrpcSessionTest, StreamContinuesAfterAMessageWithoutMemory) {
+  memory_status_ = absl::ResourceExhaustedError("no memory");
+  v1::StreamRequest large;
+  large.set_request_id(UINT64_MAX);
+  large.mutable_upsert()->set_collection(std::string(5 << 20, 'x'));
+  const auto stream_id =
+      client_.SendCall("Stream", message_ + FrameGrpcMessage(large) + message_);
+  const std::vector<GrpcRequest> requests = ExchangeBytes();
+  ASSERT_THAT(requests, SizeIs(2));
+  v1::StreamResponse response;
+  ASSERT_TRUE(response.ParseFromString(
+      client_.GetCall(stream_id).body.substr(FrameBytes("").size())));
+  EXPECT_EQ(response.request_id(), UINT64_MAX);
+  EXPECT_EQ(response.error().code(), memory_status_.raw_code());
+  for (const GrpcRequest& request : requests) {
+    EXPECT_EQ(request.message, "request");
+    server_.CompleteRequest(request.handle, "response");
+  }
+  EXPECT_OK(GetRefusal(stream_id));
+}
+
+TEST_F(GrpcSessionTest, StreamAnswersItsStartedRequestsBeforeItFails) {
+  memory_status_ = absl::ResourceExhaustedError("no memory");
+  for (const auto& [bytes, code] :
+       {std::pair(FrameBytes(std::string(5 << 20, 'x')), kResourceExhausted),
+        std::pair(MakeGrpcPrefix(kMaxBodyBytes + 1), kInvalidArgument)}) {
+    const auto stream_id =
+        client_.SendCall("Stream", message_ + bytes + message_);
+    const std::vector<GrpcRequest> requests = ExchangeBytes();
+    ASSERT_THAT(requests, SizeIs(1));
+    server_.CompleteRequest(requests[0].handle, "response");
+    EXPECT_EQ(GetRefusal(stream_id).code(), code);
+    EXPECT_EQ(client_.GetCall(stream_id).body, "response");
+  }
 }
 
 TEST_F(GrpcSessionTest, FinishesAfterAProtocolViolation) {
