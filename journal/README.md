@@ -568,6 +568,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [refused-channel-stays-refused](bug-refused-channel-stays-refused.md),
 [search-memory-ignores-attributes](bug-search-memory-ignores-attributes.md),
 [search-waits-behind-large-bodies](bug-search-waits-behind-large-bodies.md),
+[shared-array-expands-per-row](bug-shared-array-expands-per-row.md),
 [silent-holders-delay-batched-searches](bug-silent-holders-delay-batched-searches.md),
 [slow-reader-is-disconnected](bug-slow-reader-is-disconnected.md),
 [small-calibrations-delay-searches](bug-small-calibrations-delay-searches.md),

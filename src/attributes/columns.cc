@@ -75,6 +75,94 @@ bool AreKeysValid(const AttributeColumn& column) {
   return true;
 }
 
+// Calls `visit(code, row)` for each key or element, by ascending row.
+template <typename Visit>
+void VisitCodes(const AttributeColumn& column, Visit visit) {
+  const bool is_array = IsArrayType(column.type);
+  for (uint32_t row = 0; row < column.codes.size(); ++row) {
+    const uint32_t code = column.codes[row];
+    if (is_array) {
+      for (const uint32_t element : column.GetElementCodes(row)) {
+        visit(element, row);
+      }
+    } else if (code != 0) {
+      visit(code, row);
+    }
+  }
+}
+
+uint32_t GetSharedCode(const AttributeColumn& column, size_t row) {
+  return column.shared_arrays == nullptr ? 0 : column.shared_arrays->codes[row];
+}
+
+std::string EncodeArrayKey(const AttributeColumn& column, size_t row) {
+  if (const uint32_t code = GetSharedCode(column, row)) {
+    return std::string(column.shared_arrays->GetKey(code));
+  }
+  std::string key;
+  for (const uint32_t code : column.GetElementCodes(row)) {
+    AppendElementKey(column.GetKey(code), key);
+  }
+  return key;
+}
+
+// Sorts the rows by counting.
+void BuildInvertedIndex(AttributeColumn& column) {
+  // First the row count of each code, then its next free index.
+  std::vector<uint32_t>& cursors = column.row_ends;
+  cursors.resize(column.GetCodeEnd());
+  VisitCodes(column, [&](uint32_t code, uint32_t /*row*/) { ++cursors[code]; });
+  column.rows.resize(std::reduce(cursors.begin(), cursors.end()));
+  std::exclusive_scan(cursors.begin(), cursors.end(), cursors.begin(), 0U);
+  VisitCodes(column, [&](uint32_t code, uint32_t row) {
+    column.rows[cursors[code]++] = row;
+  });
+}
+
+// Returns the ascending codes of the whole arrays whose expansion would take
+// the most memory. `array_begins` has the prefix sums of their lengths.
+std::vector<uint32_t> SelectSharedArrays(const AttributeColumn& column,
+                                         std::span<const size_t> array_begins) {
+  // Every comparison searches each selected array once.
+  constexpr size_t kMaxArrayCount = 256;
+  constexpr size_t kMinElementCount = 16;
+  constexpr size_t kMinRowCount = 16;
+  std::vector<size_t> row_counts(column.GetCodeEnd());
+  for (const uint32_t code : column.codes) ++row_counts[code];
+  std::vector<std::pair<size_t, uint32_t>> sizes_and_codes;
+  for (uint32_t code = 1; code < column.GetCodeEnd(); ++code) {
+    const size_t length = array_begins[code + 1] - array_begins[code];
+    if (length >= kMinElementCount && row_counts[code] >= kMinRowCount) {
+      sizes_and_codes.emplace_back(length * row_counts[code], code);
+    }
+  }
+  std::ranges::sort(sizes_and_codes, std::ranges::greater());
+  sizes_and_codes.resize(std::min(sizes_and_codes.size(), kMaxArrayCount));
+  std::vector<uint32_t> codes;
+  for (const auto& [size, code] : sizes_and_codes) codes.push_back(code);
+  std::ranges::sort(codes);
+  return codes;
+}
+
+// Returns a scalar column of the keys that have the ascending `codes`, or null
+// if there is none.
+std::shared_ptr<const AttributeColumn> CreateSharedColumn(
+    const AttributeColumn& column, std::span<const uint32_t> codes) {
+  if (codes.empty()) return nullptr;
+  AttributeColumn shared{.key_ends = {0}};
+  std::vector<uint32_t> shared_codes(column.GetCodeEnd());
+  for (const uint32_t code : codes) {
+    shared_codes[code] = shared.key_ends.size();
+    shared.key_ends.push_back(shared.keys.append(column.GetKey(code)).size());
+  }
+  shared.codes.reserve(column.codes.size());
+  for (const uint32_t code : column.codes) {
+    shared.codes.push_back(shared_codes[code]);
+  }
+  BuildInvertedIndex(shared);
+  return std::make_shared<const AttributeColumn>(std::move(shared));
+}
+
 // Replaces the keys of whole arrays by those of their elements.
 void SplitArrays(AttributeColumn& column) {
   std::vector<std::string_view> elements;
@@ -102,55 +190,29 @@ void SplitArrays(AttributeColumn& column) {
   std::ranges::transform(elements, codes.begin(), [&](std::string_view key) {
     return codes_by_key[key];
   });
+  const std::vector<uint32_t> shared_codes =
+      SelectSharedArrays(column, array_begins);
+  for (const uint32_t code : shared_codes) {
+    std::ranges::sort(column.shared_element_codes.emplace_back(
+        codes.data() + array_begins[code],
+        codes.data() + array_begins[code + 1]));
+  }
+  column.shared_arrays = CreateSharedColumn(column, shared_codes);
   // By row, a filter reads the elements sequentially.
   column.element_begins.reserve(column.codes.size() + 1);
   column.element_begins.push_back(0);
-  for (const uint32_t code : column.codes) {
-    column.element_codes.insert(column.element_codes.end(),
-                                codes.data() + array_begins[code],
-                                codes.data() + array_begins[code + 1]);
+  for (size_t row = 0; row < column.codes.size(); ++row) {
+    const uint32_t code = column.codes[row];
+    if (GetSharedCode(column, row) == 0) {
+      column.element_codes.insert(column.element_codes.end(),
+                                  codes.data() + array_begins[code],
+                                  codes.data() + array_begins[code + 1]);
+    }
     column.element_begins.push_back(column.element_codes.size());
   }
   column.element_codes.shrink_to_fit();
   column.keys.swap(keys);
   column.key_ends.swap(key_ends);
-}
-
-// Calls `visit(code, row)` for each key or element, by ascending row.
-template <typename Visit>
-void VisitCodes(const AttributeColumn& column, Visit visit) {
-  const bool is_array = IsArrayType(column.type);
-  for (uint32_t row = 0; row < column.codes.size(); ++row) {
-    const uint32_t code = column.codes[row];
-    if (is_array) {
-      for (const uint32_t element : column.GetElementCodes(row)) {
-        visit(element, row);
-      }
-    } else if (code != 0) {
-      visit(code, row);
-    }
-  }
-}
-
-std::string EncodeArrayKey(const AttributeColumn& column, size_t row) {
-  std::string key;
-  for (const uint32_t code : column.GetElementCodes(row)) {
-    AppendElementKey(column.GetKey(code), key);
-  }
-  return key;
-}
-
-// Sorts the rows by counting.
-void BuildInvertedIndex(AttributeColumn& column) {
-  // First the row count of each code, then its next free index.
-  std::vector<uint32_t>& cursors = column.row_ends;
-  cursors.resize(column.GetCodeEnd());
-  VisitCodes(column, [&](uint32_t code, uint32_t /*row*/) { ++cursors[code]; });
-  column.rows.resize(std::reduce(cursors.begin(), cursors.end()));
-  std::exclusive_scan(cursors.begin(), cursors.end(), cursors.begin(), 0U);
-  VisitCodes(column, [&](uint32_t code, uint32_t row) {
-    column.rows[cursors[code]++] = row;
-  });
 }
 
 absl::StatusOr<AttributeColumn> TakeColumn(std::string_view& bytes,

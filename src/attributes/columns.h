@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <memory>
 #include <span>
 #include <string>
 #include <string_view>
@@ -22,7 +23,8 @@ namespace sivf {
 //
 // An array column is serialized in the same way, with the key of each whole
 // array. In memory, the keys and the inverted index are those of its elements,
-// and `codes` tells only whether a row has the field.
+// and `codes` tells only whether a row has the field. The long arrays that most
+// rows share stay whole, since each element would take 8 bytes per row.
 struct AttributeColumn {
   // Returns 1 more than the greatest code.
   uint32_t GetCodeEnd() const { return key_ends.size(); }
@@ -66,6 +68,10 @@ struct AttributeColumn {
   // entry of `codes` begin, followed by their count.
   std::vector<uint32_t> element_codes;
   std::vector<uint32_t> element_begins;
+  // A scalar column of the shared arrays, or null. Their rows have no elements
+  // above. For each of its keys, the ascending codes of the elements.
+  std::shared_ptr<const AttributeColumn> shared_arrays;
+  std::vector<std::vector<uint32_t>> shared_element_codes;
 };
 
 // Immutable and thread-safe.

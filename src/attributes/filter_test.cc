@@ -267,6 +267,47 @@ TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFilterTest,
                          testing::Range<uint64_t>(0, 10));
 
+TEST(FilterTest, SharedArraysMatchWithoutBeingExpandedPerRow) {
+  // Each of 300 arrays has 20 consecutive elements and 16 rows. Every seventh
+  // row has a short array instead.
+  constexpr int64_t kArrayCount = 300;
+  constexpr int64_t kLength = 20;
+  std::vector<std::string> records;
+  for (int64_t i = 0; i < 16 * kArrayCount; ++i) {
+    std::vector<int64_t> sizes(kLength);
+    std::iota(sizes.rbegin(), sizes.rend(), i % kArrayCount);
+    records.push_back(MakeRecord({{"sizes", sizes}}));
+    if (i % 6 > 0) continue;
+    records.push_back(MakeRecord({{"sizes", std::vector<int64_t>{i}}}));
+  }
+  const std::vector<std::string_view> views(records.begin(), records.end());
+  ASSERT_OK_AND_ASSIGN(const AttributeColumns columns,
+                       AttributeColumns::Parse(
+                           AttributeColumns::Serialize(views), views.size()));
+  EXPECT_LT(columns.FindColumn("sizes")->rows.size(), 3 * records.size());
+  for (size_t row = 0; row < records.size(); ++row) {
+    ASSERT_EQ(columns.GetRecord(row), records[row]);
+  }
+  const AttributeSchema schema = MakeSchema({{"sizes", "integer[]"}});
+  for (int64_t size = -1; size <= kArrayCount + kLength; size += 3) {
+    for (const auto comparison : {FilterOperator::kEq, FilterOperator::kLt}) {
+      ASSERT_OK_AND_ASSIGN(
+          const proto::Filter filter,
+          CompileFilter(schema, MakeComparison("sizes", comparison, size)));
+      const RowMatcher matcher(filter, columns, records.size());
+      std::vector<uint64_t> mask(GetMaskWordCount(records.size()));
+      ASSERT_LE(matcher.MarkRows(0, records.size(), mask.data()),
+                matcher.GetMaxMatchCount());
+      RecordMatcher reference(filter);
+      for (size_t row = 0; row < records.size(); ++row) {
+        ASSERT_EQ(IsRowMarked(mask.data(), row),
+                  reference.Matches({records[row]}))
+            << filter.ShortDebugString() << " at row " << row;
+      }
+    }
+  }
+}
+
 TEST(FilterTest, NamesThePathOfAnInvalidClause) {
   const AttributeSchema schema = MakeSchema({{"price", "float"}});
   const auto compile = [&](const FilterExpression& clause) {

@@ -130,17 +130,42 @@ void RowMatcher::BindComparison(const proto::Filter& filter, Clause& clause) {
     const CodeRange codes = {
         column.FindCode(keys.begin()),
         keys.has_end() ? column.FindCode(keys.end()) : column.GetCodeEnd()};
-    if (codes.begin >= codes.end) continue;
-    clause.code_count += codes.end - codes.begin;
-    clause.posting_count += column.GetRows(codes.begin, codes.end).size();
-    if (!clause.ranges.empty() && clause.ranges.back().end == codes.begin) {
-      clause.ranges.back().end = codes.end;
-    } else {
-      clause.ranges.push_back(codes);
-    }
+    if (codes.begin < codes.end) AddCodeRange(codes, clause);
   }
   clause.max_match_count = clause.posting_count;
   clause.row_nanoseconds = EstimateComparisonNanoseconds(clause);
+  if (column.shared_arrays == nullptr) return;
+  const Clause& shared =
+      clause.operand_clauses.emplace_back(BindSharedArrays(clause));
+  clause.max_match_count += shared.posting_count;
+  clause.row_nanoseconds += EstimateComparisonNanoseconds(shared);
+}
+
+RowMatcher::Clause RowMatcher::BindSharedArrays(const Clause& comparison) {
+  Clause clause = {.column = comparison.column->shared_arrays.get()};
+  uint32_t code = 0;
+  for (const std::vector<uint32_t>& elements :
+       comparison.column->shared_element_codes) {
+    const auto has_element = [&elements](const CodeRange& range) {
+      const auto element = std::ranges::lower_bound(elements, range.begin);
+      return element != elements.end() && *element < range.end;
+    };
+    ++code;
+    if (std::ranges::any_of(comparison.ranges, has_element)) {
+      AddCodeRange({code, code + 1}, clause);
+    }
+  }
+  return clause;
+}
+
+void RowMatcher::AddCodeRange(CodeRange codes, Clause& clause) {
+  clause.code_count += codes.end - codes.begin;
+  clause.posting_count += clause.column->GetRows(codes.begin, codes.end).size();
+  if (!clause.ranges.empty() && clause.ranges.back().end == codes.begin) {
+    clause.ranges.back().end = codes.end;
+  } else {
+    clause.ranges.push_back(codes);
+  }
 }
 
 double RowMatcher::EstimatePostingNanoseconds(const Clause& clause,
@@ -184,9 +209,8 @@ bool RowMatcher::MarkCandidates(const Clause& clause) {
     for (size_t i = 0; i < candidates_.size(); ++i) {
       candidates_[i] |= clause.updates->GetColumn().GetMaskWord(i);
     }
-    return false;
   }
-  bool do_all_match = true;
+  bool do_all_match = clause.updates == nullptr;
   for (const Clause& operand : clause.operands()) {
     do_all_match = MarkCandidates(operand) && do_all_match;
   }
@@ -197,6 +221,9 @@ RowMatcher::MaskBlock RowMatcher::CompareValues(const Clause& clause,
                                                 size_t first_word_index,
                                                 const MaskBlock& rows) {
   MaskBlock matches = CompareCodes(clause, first_word_index, rows);
+  for (const Clause& shared : clause.operands()) {
+    matches = ~(~matches & ~CompareCodes(shared, first_word_index, rows));
+  }
   if (clause.updates == nullptr) return matches;
   for (size_t i = 0; i < MaskBlock::kWordCount; ++i) {
     matches.words[i] = clause.updates->CorrectMatches(

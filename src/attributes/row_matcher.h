@@ -52,6 +52,7 @@ class RowMatcher {
     // NOLINTEND(readability-identifier-naming)
 
     proto::Filter::Kind clause_kind = proto::Filter::COMPARISON;
+    // A comparison has one operand if its column has shared arrays.
     std::vector<Clause> operand_clauses;
     const AttributeColumn* column = nullptr;
     std::vector<CodeRange> ranges;  // Ascending, disjoint and non-empty.
@@ -67,6 +68,10 @@ class RowMatcher {
                            const AttributeColumns& columns, size_t row_count,
                            const UpdatedColumns& updates);
   static void BindComparison(const proto::Filter& filter, Clause& clause);
+  // Returns the clause for the shared arrays of the column of `comparison`.
+  static Clause BindSharedArrays(const Clause& comparison);
+  // Requires that `codes` follow the ranges of `clause`.
+  static void AddCodeRange(CodeRange codes, Clause& clause);
   // Return the rough times of ReadPostings for a range of `row_count` rows, and
   // of SearchCodes for one row.
   static double EstimatePostingNanoseconds(const Clause& clause,
