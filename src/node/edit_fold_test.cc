@@ -37,8 +37,10 @@ class EditFoldTest : public testing::Test {
       }
       const std::string title =
           std::to_string(id) + std::string(title_bytes, 't');
+      // Consecutive sellers are in different segments.
+      const int64_t seller = (id % 100 * 10) + (id / 100 % 10);
       rows.AppendRow(id, vector,
-                     MakeRecord({{"seller", id % 1000}, {"title", title}}));
+                     MakeRecord({{"seller", seller}, {"title", title}}));
     }
     ASSERT_OK(nodes_.UpsertRows(0, "items", rows));
   }
@@ -104,18 +106,20 @@ TEST_F(EditFoldTest, DeletesByFilterProceedWhileOnlySomeBitmapsFit) {
                               .patches = {MakeRecord({{"price", int64_t{1}}})}},
                   std::nullopt));
   nodes_.RunFor(30s);
-  for (size_t node = 0; node < kNodeCount; ++node) {
+  // The logs shrink once space is scarce, so the second pass takes that space.
+  for (size_t pass = 0; pass < 2 * kNodeCount; ++pass) {
+    MemoryFileSystem& file_system = nodes_.GetFileSystem(pass % kNodeCount);
     uint64_t byte_count = 0;
-    for (const auto& [path, bytes] : nodes_.GetFileSystem(node).SaveImage()) {
+    for (const auto& [path, bytes] : file_system.SaveImage()) {
       byte_count += bytes.value_or("").size();
     }
-    nodes_.GetFileSystem(node).SetCapacity(byte_count +
-                                           (kRowCount * kTitleBytes / 2));
+    file_system.SetCapacity(byte_count + (kRowCount * kTitleBytes / 3));
+    nodes_.RunFor(10s);
   }
   const int64_t delete_count = 2 * kMaxFilterWeight;
   for (int64_t seller = 0; seller < delete_count; ++seller) {
     absl::Status status = EditSeller(seller, {});
-    for (int i = 0; i < 120 && absl::IsResourceExhausted(status); ++i) {
+    for (int i = 0; i < 600 && absl::IsResourceExhausted(status); ++i) {
       nodes_.RunFor(1s);
       status = EditSeller(seller, {});
     }

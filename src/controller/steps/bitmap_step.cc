@@ -63,6 +63,19 @@ Task<absl::StatusOr<Segments>> TryReplaceBitmaps(const Scope& scope,
                                      {.model = plan.model});
 }
 
+// This many attempts omit a full builder and a full holder. The files of all
+// stay until the transaction ends, so further ones would only take more space.
+constexpr size_t kMaxFullDiskCount = 3;
+
+Task<absl::StatusOr<Segments>> RecordFullDisk(
+    Task<absl::StatusOr<Segments>> attempt, std::vector<absl::Status>& errors) {
+  absl::StatusOr<Segments> result = co_await attempt;
+  if (absl::IsResourceExhausted(result.status())) {
+    errors.push_back(result.status());
+  }
+  co_return result;
+}
+
 Task<absl::StatusOr<Segments>> TrySelectSegments(const Scope& scope,
                                                  const Segments& segments,
                                                  const IdRanges& ids) {
@@ -150,8 +163,16 @@ Task<absl::StatusOr<std::vector<SegmentCopy>>> BuildBitmaps(
 Task<absl::StatusOr<Segments>> ReplaceBitmaps(const Scope& scope,
                                               BitmapPlan plan) {
   SIVF_CHECK(!plan.is_count_only);
-  co_return co_await RetryStep(scope,
-                               [&] { return TryReplaceBitmaps(scope, plan); });
+  std::vector<absl::Status> disk_errors;
+  Scope step = scope;
+  step.check_inputs = [&] {
+    return scope.allows_fewer_holders && disk_errors.size() >= kMaxFullDiskCount
+               ? disk_errors.back()
+               : scope.CheckActive();
+  };
+  co_return co_await RetryStep(step, [&] {
+    return RecordFullDisk(TryReplaceBitmaps(scope, plan), disk_errors);
+  });
 }
 
 }  // namespace sivf
