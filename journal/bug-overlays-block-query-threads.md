@@ -8,4 +8,4 @@
 
 **Fix.** Overlays are evaluated in slices, a read waits for them without a thread, and an update by filter is one mask. See [the memory of updates](memory-of-updates.md#overlays-without-a-mutex).
 
-**Test.** `UpdateMemoryTest.OverlayEvaluatesEditsInSlicesThatEndAtTheDeadline`.
+**Test.** `OverlaySliceTest.EvaluatesEditsInSlicesThatEndAtTheDeadline`. Its first form used a filter of 1,000 clauses, which became cheap once filters were costed by the segment's values. It now uses updates by ID.

@@ -16,5 +16,5 @@ A snapshot was retained for 5 s of elapsed time, in which a replay applies minut
 
 **Fix.** Versions hold patches, one per row and entry, and overlays refer to the history. Updates are admitted by the budget, and snapshots expire early beyond it. See [the memory of updates](memory-of-updates.md), also for the costs.
 
-**Test.** `UpdateMemoryTest` in `src/node/update_memory_test.cc`, and `tests/test_update_memory.py`. `RandomFilterTest` now mixes updates by ID and by filter.
+**Test.** `UpdateMemoryTest` and `ReplayWorkTest` in `src/node/update_memory_test.cc`, and `tests/test_update_memory.py`. `RandomFilterTest` now mixes updates by ID and by filter.
 `SnapshotLeasesTest` has another size of a tail, since the leases now count a row's codes and overhead.

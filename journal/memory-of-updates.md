@@ -35,6 +35,9 @@ since its limit fails the import and never a write.
 Updates are admitted like upserts. No admission bounds a replay, so each node also expires a collection's oldest snapshots while `all tails + its retained part / 2 > 2 L`.
 A read of an expired snapshot starts again, as after any expiry. With the whole retained part in that sum, the flush of a tail at its limit would already restart reads.
 
+A write by filter is a small entry that visits the whole tail, so no checkpoint became due, and a replay could take as long as the feed had run. Each visited row now counts as 8 bytes of log.
+That costs a checkpoint per 2 million visited rows at most.
+
 ## Overlays without a mutex
 
 The first read after an edit applied all pending ones on a query thread, and other reads blocked their threads on its mutex. Now the event loop hands out the overlays: a read takes as many free ones as it can

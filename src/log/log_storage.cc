@@ -219,12 +219,15 @@ bool LogStorage::IsCheckpointDue() const {
   }
   if (replica.GetSyncedIndex() < replica.GetLog().GetBase().index) return true;
   if (needs_new_checkpoint_ && applier_.GetBoundaryIndex() > 0) return true;
-  // Checkpoints then at most double the bytes written. The last condition makes
-  // them follow a flush, when the state is small.
+  const uint64_t replay_bytes = bytes_since_checkpoint_ +
+                                applier_.GetStateMachine().GetExtraWorkBytes() -
+                                checkpoint_work_bytes_;
+  // Checkpoints then at most double the work. The last condition makes them
+  // follow a flush, when the state is small.
   return applier_.GetBoundaryIndex() > checkpoint_index_ &&
-         bytes_since_checkpoint_ >
+         replay_bytes >
              std::max(context_.options.file_bytes, checkpoint_byte_count_) &&
-         checkpoint_byte_count_ + bytes_since_checkpoint_ >
+         checkpoint_byte_count_ + replay_bytes >
              2 * applier_.EstimateCheckpointBytes();
 }
 
@@ -312,6 +315,7 @@ Task<> LogStorage::WriteCheckpoint() {
   is_checkpoint_in_use_ = true;
   const bool is_rewrite = std::exchange(needs_new_checkpoint_, false);
   const size_t covered_byte_count = bytes_since_checkpoint_;
+  const uint64_t work_bytes = applier_.GetStateMachine().GetExtraWorkBytes();
   const absl::StatusOr<proto::LogCheckpointHeader> header =
       co_await StoreCheckpoint();
   if (header.ok()) {
@@ -321,6 +325,7 @@ Task<> LogStorage::WriteCheckpoint() {
     if (is_rewrite) removed_index_ = 0;
     checkpoint_byte_count_ = header->byte_count();
     bytes_since_checkpoint_ -= covered_byte_count;
+    checkpoint_work_bytes_ = work_bytes;
     context_.replica.MarkCheckpointSynced(checkpoint_index_);
   } else {
     LogWarning("log %d: cannot write a checkpoint: %s", context_.collection_id,

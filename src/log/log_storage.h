@@ -74,6 +74,7 @@ class LogStorage {
   LogIndex removed_index_ = 0;  // The log files up to it are removed.
   size_t checkpoint_byte_count_ = 0;
   size_t bytes_since_checkpoint_ = 0;
+  uint64_t checkpoint_work_bytes_ = 0;  // StateMachine::GetExtraWorkBytes then.
   // Counts the operations that may have removed or replaced a file.
   uint64_t removal_count_ = 0;
   MonotonicTime next_file_check_time_ = MonotonicTime::min();

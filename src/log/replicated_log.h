@@ -75,6 +75,10 @@ class StateMachine {
   // postpones a checkpoint that would not halve its files.
   virtual size_t EstimateCheckpointBytes() const { return 0; }
 
+  // Returns the work of all entries so far that their size does not show, as
+  // bytes of ordinary entries. Checkpoints bound that of a replay too.
+  virtual uint64_t GetExtraWorkBytes() const { return 0; }
+
   // Returns whether `payload` is a fence: a replacement of a replica takes
   // effect after that entry only if ReplaceReplica's check has also run after
   // it.

@@ -275,6 +275,13 @@ size_t Collection::EstimateCheckpointBytes() const {
          snapshot.manifest->settings().dimension() * sizeof(float);
 }
 
+uint64_t Collection::GetExtraWorkBytes() const {
+  // A row takes longer than this many bytes of log, but a checkpoint also costs
+  // more than its size.
+  constexpr uint64_t kWorkBytesPerRow = 8;
+  return filtered_row_count_ * kWorkBytesPerRow;
+}
+
 bool Collection::IsReplacementFence(const std::string& payload) const {
   // Exceeds the size of a ReportRestart, and spares the parsing of writes.
   constexpr size_t kMaxFenceBytes = 8;
@@ -299,6 +306,7 @@ StateMachine::CheckpointParser Collection::MakeCheckpointParser() {
 }
 
 void Collection::PublishSnapshot() {
+  filtered_row_count_ += state_->TakeFilteredRowCount();
   Snapshot snapshot = state_->GetSnapshot();
   snapshot.collection_id = id_;
   if (snapshot.manifest != GetLatestSnapshot().manifest) {

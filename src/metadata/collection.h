@@ -136,6 +136,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
                                 const std::string& payload) override;
   CheckpointSerializer CaptureCheckpoint() override;
   size_t EstimateCheckpointBytes() const override;
+  uint64_t GetExtraWorkBytes() const override;
   bool IsReplacementFence(const std::string& payload) const override;
   CheckpointParser MakeCheckpointParser() override;
 
@@ -163,6 +164,7 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   MonotonicTime last_live_time_ = MonotonicTime::min();
   std::shared_ptr<TailMemory> tail_memory_ = std::make_shared<TailMemory>();
   uint64_t tail_bytes_ = 0;  // This collection's part of `tail_memory_`.
+  uint64_t filtered_row_count_ = 0;  // See TakeFilteredRowCount.
   bool is_closed_ = false;
   bool has_fenced_earlier_process_ = false;
   std::shared_ptr<ReplicatedLog> log_;

@@ -45,6 +45,12 @@ class CollectionState {
 
   const SessionTable& GetSessions() const { return sessions_; }
 
+  // Returns how many tail rows the writes by filter have visited since the
+  // previous call.
+  uint64_t TakeFilteredRowCount() {
+    return std::exchange(filtered_row_count_, 0);
+  }
+
   // Compacts the tail earlier: once its removed rows or its record versions
   // exceed both `byte_count` and half of the rows. No outcome depends on it, so
   // nodes may differ.
@@ -128,6 +134,7 @@ class CollectionState {
   std::shared_ptr<const proto::Manifest> manifest_;
   uint64_t max_removed_tail_bytes_ = UINT64_MAX;
   std::unique_ptr<Tail> tail_;
+  uint64_t filtered_row_count_ = 0;
   ChangeHistory changes_;
   EditHistory edits_;
   size_t compacted_version_bytes_ = 0;  // Those that CompactTail had to keep.

@@ -102,6 +102,7 @@ absl::Status CollectionState::EditRows(const proto::WriteRows& write) {
                         FindSupersededIds(write));
   const TailSnapshot tail = tail_->GetSnapshot(index_ - 1);
   const auto rows = SelectRows(tail, edit);
+  if (edit.has_filter()) filtered_row_count_ += tail.GetStoredRowCount();
   size_t attribute_bytes = tail_->GetAttributeByteCount();
   for (const auto& [id, patch] : rows) attribute_bytes += patch.size();
   if (!is_delete && tail.GetRowCount() > GetMaxTailRowCount(attribute_bytes)) {

@@ -16,7 +16,12 @@ class UpdateMemoryTest : public testing::Test {
   static constexpr uint64_t kLimitBytes = 1'000'000;
   static constexpr size_t kRowCount = 1000;
 
-  UpdateMemoryTest() { SIVF_CHECK(nodes_.WaitUntilReady()); }
+  explicit UpdateMemoryTest(
+      const NodeOptions& options = {.coordinator = {.max_tail_bytes =
+                                                        kLimitBytes}})
+      : nodes_(/*seed=*/1, /*node_count=*/3, options) {
+    SIVF_CHECK(nodes_.WaitUntilReady());
+  }
 
   void CreateCollection(bool auto_compaction, size_t title_bytes,
                         size_t row_count = kRowCount) {
@@ -69,9 +74,7 @@ class UpdateMemoryTest : public testing::Test {
     return collections.empty() ? nullptr : collections.begin()->second.get();
   }
 
-  SimulatedNodes nodes_{/*seed=*/1,
-                        /*node_count=*/3,
-                        {.coordinator = {.max_tail_bytes = kLimitBytes}}};
+  SimulatedNodes nodes_;
 };
 
 TEST_F(UpdateMemoryTest, VersionsCopyNeitherRecordsNorRepeatedPatches) {
@@ -144,6 +147,28 @@ TEST_F(UpdateMemoryTest, ReplayRetainsSnapshotsOnlyWithinTheLimit) {
   EXPECT_EQ(CountMatches("price", kUpdateCount), kRowCount);
 }
 
+class ReplayWorkTest : public UpdateMemoryTest {
+ protected:
+  ReplayWorkTest() : UpdateMemoryTest({.log = {.file_bytes = 200'000}}) {}
+};
+
+TEST_F(ReplayWorkTest, SmallWritesByFilterOfALargeTailMakeACheckpointDue) {
+  CreateCollection(/*auto_compaction=*/false, /*title_bytes=*/1);
+  const auto has_checkpoint = [&] {
+    return std::ranges::any_of(
+        nodes_.GetFileSystem(0).SaveImage(),
+        [](const auto& file) { return file.first.ends_with("/checkpoint"); });
+  };
+  ASSERT_OK(UpdateAllRows({{"price", int64_t{0}}}));
+  nodes_.RunFor(1s);
+  EXPECT_FALSE(has_checkpoint());
+  for (int64_t price = 1; price < 40; ++price) {
+    ASSERT_OK(UpdateAllRows({{"price", price}}));
+  }
+  nodes_.RunFor(1s);
+  EXPECT_TRUE(has_checkpoint());
+}
+
 TEST_F(UpdateMemoryTest, RefusesUpdatesWhileTheirHistoryExceedsTheLimit) {
   CreateCollection(/*auto_compaction=*/false, /*title_bytes=*/1);
   ASSERT_OK(nodes_.Compact(0, "items"));
@@ -164,28 +189,31 @@ TEST_F(UpdateMemoryTest, RefusesUpdatesWhileTheirHistoryExceedsTheLimit) {
   EXPECT_EQ(CountMatches("price", int64_t{-1}), kRowCount - 1);
 }
 
-TEST_F(UpdateMemoryTest, OverlayEvaluatesEditsInSlicesThatEndAtTheDeadline) {
+class OverlaySliceTest : public UpdateMemoryTest {
+ protected:
+  OverlaySliceTest() : UpdateMemoryTest(NodeOptions()) {}
+};
+
+TEST_F(OverlaySliceTest, EvaluatesEditsInSlicesThatEndAtTheDeadline) {
   constexpr size_t kSegmentRowCount = 5000;
+  constexpr int64_t kLastPrice = 8;
   CreateCollection(/*auto_compaction=*/false, /*title_bytes=*/1,
                    kSegmentRowCount);
   ASSERT_OK(nodes_.Compact(0, "items"));
   nodes_.RunFor(Collection::kSnapshotRetention + 1s);
-  nodes_.GetExecutorDelays().background = {50s, 50s};  // Delays the folds.
-  FilterExpression filter{proto::Filter::OR};
-  for (int64_t price = 0; price < 1000; ++price) {
-    filter.operands.push_back(
-        MakeComparison("price", FilterOperator::kEq, price));
+  // Each slice waits in the executor's queue, also those of a fold, and a count
+  // has 10 s.
+  nodes_.GetExecutorDelays().query = {2s, 2s};
+  EXPECT_EQ(CountMatches("price", kLastPrice), 0);
+  for (int64_t price = 1; price <= kLastPrice; ++price) {
+    ASSERT_OK(UpdatePricesByIds(price, kSegmentRowCount));
   }
-  ASSERT_OK(Update({.filter = FilterExpression{proto::Filter::NOT, {filter}},
-                    .patches = {MakeRecord({{"price", int64_t{5}}})}}));
-  // Each slice waits in the executor's queue, and the count has 10 s.
-  nodes_.GetExecutorDelays().query = {2500ms, 2500ms};
   const auto count =
       nodes_.Call(0, &Service::CountRows, "items",
-                  MakeComparison("price", FilterOperator::kEq, int64_t{5}));
+                  MakeComparison("price", FilterOperator::kEq, kLastPrice));
   EXPECT_TRUE(absl::IsDeadlineExceeded(count.status())) << count.status();
   nodes_.GetExecutorDelays().query = {1ms, 1ms};
-  EXPECT_EQ(CountMatches("price", int64_t{5}), kSegmentRowCount);
+  EXPECT_EQ(CountMatches("price", kLastPrice), kSegmentRowCount);
 }
 
 }  // namespace
