@@ -117,8 +117,7 @@ absl::Status CheckCurrentSettings(const json::value& collection,
 absl::Status CheckTarget(const json::value& collection,
                          const BackupSource& backup,
                          const RestoreSettings& settings) {
-  const absl::Status status =
-      CheckCurrentSettings(collection, backup, settings);
+  absl::Status status = CheckCurrentSettings(collection, backup, settings);
   // The server decides whether the collection's rows permit a restore.
   if (status.ok() && !backup.IsEmpty()) return absl::OkStatus();
   if (!GetBoolField(collection, "restoring")) {
