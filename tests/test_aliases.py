@@ -8,6 +8,7 @@ import pytest
 from support.client import Collection, get_hit_ids
 from support.cluster import run_sivf
 from support.grpc_client import expect_error, messages, open_stub
+from support.metrics import scrape_metrics
 from support.workload import assert_error
 
 
@@ -113,6 +114,75 @@ def test_drop_through_an_alias_drops_only_its_current_collection(collections):
     assert old.describe()["row_count"] == 2
     client.call("DELETE", alias.path)
     assert_error(old.send("count"), 404, "NOT_FOUND")
+
+
+def test_alias_does_not_name_a_later_collection_of_the_same_name(collections):
+    old, new, alias = collections
+    set_alias(alias, old)  # The creation and a switch store the target in different ways.
+    for target in (old, new):
+        alias.client.call("DELETE", target.path)
+        target.create(5)
+        assert_error(alias.send("count"), 404, "NOT_FOUND")
+        assert_error(alias.client.send("DELETE", alias.path), 404, "NOT_FOUND")
+        set_alias(alias, target)
+        assert alias.describe()["dimension"] == 5
+        set_alias(alias, new)
+
+
+def test_each_read_names_the_collection_that_answered(collections):
+    old, new, alias = collections
+    for target, vector in ((old, [1, 0]), (new, [1, 0, 0])):
+        set_alias(alias, target)
+        responses = [
+            alias.post("get", ids=[1]),
+            alias.post("count"),
+            alias.post("scan"),
+            alias.post("search", id=1, timeout_ms=60_000),
+            *alias.post("search_batch", vectors=[vector] * 2, timeout_ms=60_000)["results"],
+        ]
+        collection_ids = {response["collection_id"] for response in responses}
+        options = {"timeout_ms": 60_000}
+        with open_stub(alias.client) as stub:
+            for response in (
+                stub.Get(messages.GetRequest(collection=alias.name, ids=[1])),
+                stub.Count(messages.CountRequest(collection=alias.name)),
+                stub.Scan(messages.ScanRequest(collection=alias.name)),
+                stub.Search(messages.SearchRequest(collection=alias.name, id=1, options=options)),
+            ):
+                collection_ids.add(response.collection_id)
+        assert collection_ids == {alias.client.call("GET", f"{target.path}/id")["collection_id"]}
+
+
+def test_drop_through_a_deleted_alias_is_not_acknowledged(collections):
+    old, _, alias = collections
+    set_alias(alias, old)
+    session = alias.post("sessions")
+    alias.client.call("DELETE", get_alias_path(alias))
+    assert_error(alias.client.send("DELETE", alias.path, session), 409, "ALREADY_EXISTS")
+    alias.client.call("DELETE", old.path)
+    assert_error(alias.client.send("DELETE", alias.path, session), 404, "NOT_FOUND")
+
+
+def test_command_fails_to_delete_a_name_that_is_no_alias(collections):
+    old, _, alias = collections
+    for name in (alias.name, old.name):
+        result = run_sivf("alias", "delete", name, "--endpoint", old.client.endpoint, check=False)
+        assert result.returncode == 1
+        assert f"alias '{name}' does not exist" in result.stderr
+
+
+def test_alias_has_the_health_of_its_collection_and_no_gauges(collections):
+    old, _, alias = collections
+    set_alias(alias, old)
+    alias.post("compact")
+    segment_count = len(alias.describe()["segments"])
+    entries = alias.client.call("GET", "/v1/cluster")["collections"]
+    (entry,) = (entry for entry in entries if entry["name"] == alias.name)
+    assert entry["segment_count"] == segment_count > 0
+    metrics = scrape_metrics(alias.client)
+    assert metrics.get_sum("sivf_collection_segments", collection=old.name) == segment_count
+    with pytest.raises(AssertionError, match="no sample"):
+        metrics.get_sum("sivf_collection_segments", collection=alias.name)
 
 
 def test_session_stays_bound_to_its_collection(collections):

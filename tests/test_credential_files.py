@@ -2,6 +2,9 @@
 
 import dataclasses
 import json
+import socketserver
+import ssl
+import threading
 import time
 
 import pytest
@@ -70,3 +73,34 @@ def test_certificate_that_expires_soon_is_reported(cluster):
         "sivf_certificate_expiry_timestamp_seconds", certificate="node"
     )
     assert round((expiry - time.time()) / 86400) == VALIDITY_DAYS
+
+
+def test_node_restarts_after_a_key_file_is_emptied(start_cluster):
+    cluster = start_cluster(is_secure=True)
+    paths = list(cluster.credentials_directory.rglob("read-only.key"))
+    reader = dataclasses.replace(cluster.get_client(), api_key=paths[0].read_text().strip())
+    for path in paths:
+        path.write_text("")
+    cluster.restart("n0")
+    cluster.get_client().call("GET", "/v1/cluster")
+    assert reader.send("GET", "/v1/cluster").status == 401
+
+
+def test_command_moves_on_from_an_invalid_certificate(cluster, tmp_path):
+    run_sivf("credentials", "--output-dir", tmp_path, "127.0.0.1")
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    host_directory = tmp_path / "hosts/127.0.0.1"
+    context.load_cert_chain(host_directory / "node.pem", host_directory / "node.key")
+    options = ["--ca-file", cluster.credentials_directory / "ca.pem"]
+    options += ["--api-key-file", cluster.credentials_directory / "read-only.key"]
+    with socketserver.TCPServer(("127.0.0.1", 0), socketserver.BaseRequestHandler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            endpoint = f"https://127.0.0.1:{server.server_address[1]}"
+            result = run_sivf("collection", "list", "--endpoint", endpoint, *options, check=False)
+            assert "certificate is invalid" in result.stderr
+            endpoints = f"{endpoint},{cluster.get_endpoints()[0]}"
+            run_sivf("collection", "list", "--endpoint", endpoints, *options)
+        finally:
+            server.shutdown()

@@ -242,6 +242,20 @@ def test_dashboard_asks_for_an_api_key(start_cluster, dashboard):
     assert dashboard.get_rows("hits") == [["7", "1", ""]]
 
 
+def test_dashboard_shows_the_collections_of_a_limited_key(start_cluster, dashboard):
+    cluster = start_cluster(is_secure=True)
+    collection = cluster.get_collection("items")
+    collection.create(2)
+    key = "limited-key-0123456789"
+    key_path = cluster.credentials_directory / "hosts/127.0.0.1/named.keys"
+    key_path.write_text(f"shop read-only items {key}\n")
+    dashboard.browser.get(collection.client.endpoint)
+    dashboard.wait_for_text("cluster-error", "no API key")
+    dashboard.browser.find_element(By.ID, "api-key").send_keys(key)
+    dashboard.wait_for_text("settings", "dimension 2")
+    dashboard.wait_for_text("metrics-error", "is limited to some collections")
+
+
 def test_dashboard_works_below_a_path_prefix(collection, dashboard):
     collection.create(DIMENSION)
     with HttpProxy(collection.client, path_prefix="/sivf") as proxy:

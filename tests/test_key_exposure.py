@@ -53,6 +53,14 @@ def test_new_host_gets_no_file_that_another_host_has_revoked(directory, name, co
     assert (directory / "hosts/c" / name).read_text() == "fedcba9876543210\n"
 
 
+def test_new_host_gets_the_named_keys(directory):
+    text = "shop read-only products 0123456789abcdef\n"
+    for parent in (directory, *directory.glob("hosts/*")):
+        (parent / "named.keys").write_text(text)
+    run_sivf("credentials", "--output-dir", directory, "c")
+    assert (directory / "hosts/c/named.keys").read_text() == text
+
+
 def test_renewal_restores_no_removed_key(directory):
     for path in directory.glob("hosts/*/read-only.key"):
         path.unlink()

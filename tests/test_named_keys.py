@@ -121,6 +121,39 @@ def test_read_only_key_makes_a_backup_and_cancels_no_other_job(cluster, monkeypa
     assert reader.call("GET", job_path)["state"] == "uploading"
 
 
+def test_limited_key_keeps_only_its_own_jobs_after_a_switch(cluster):
+    admin, reader = get_client(cluster, ADMIN_KEY), get_client(cluster, READER_KEY)
+    own_path, other_path = (
+        f"/v1/jobs/{Collection(client, name).post('backups')['job_id']}"
+        for client, name in ((reader, "current"), (admin, "shoes"))
+    )
+    reader.call("GET", other_path)
+    admin.call("PUT", "/v1/aliases/current", {"collection": "secret"})
+    try:
+        reader.call("POST", f"{own_path}/renew")
+        reader.call("DELETE", own_path)
+        assert_error(reader.send("GET", other_path), 403, "PERMISSION_DENIED")
+    finally:
+        admin.call("PUT", "/v1/aliases/current", {"collection": "shoes"})
+        admin.call("DELETE", other_path)
+
+
+@pytest.mark.parametrize("invalid_line", ["a line with an error", f"// {KEY_LINES[3]}"])
+def test_syntax_error_does_not_prevent_a_revocation(cluster, key_file, invalid_line):
+    def wait_for_reader_status(status):
+        client = get_client(cluster, READER_KEY)
+        wait_until(lambda: client.send("GET", "/v1/cluster").status == status, f"status {status}")
+
+    try:
+        key_file.write_text("\n".join([*KEY_LINES[:3], invalid_line]))
+        wait_for_reader_status(401)
+        for key in (ADMIN_KEY, SHOP_KEY):
+            get_client(cluster, key).call("GET", "/v1/cluster")
+    finally:
+        key_file.write_text("\n".join(KEY_LINES))
+        wait_for_reader_status(200)
+
+
 def test_nodes_follow_the_key_file_without_a_restart(cluster, key_file):
     new_key = "D-0123456789abcdef"
 
@@ -142,9 +175,11 @@ def test_nodes_follow_the_key_file_without_a_restart(cluster, key_file):
             with expect_error("UNAUTHENTICATED"):
                 next(responses)
 
+            error_count = cluster.read_log("n0").count("keys remain unchanged")
             key_file.write_text(f"{new_key} in the wrong column")
             wait_until(
-                lambda: "keys remain unchanged" in cluster.read_log("n0"), "the log has an error"
+                lambda: cluster.read_log("n0").count("keys remain unchanged") > error_count,
+                "the log has an error",
             )
             wait_for_status(new_key, 200)
             assert new_key not in cluster.read_log("n0")

@@ -63,7 +63,7 @@ class MockService : public Service {
               (std::string, std::vector<RowId>, Identity), (override));
   MOCK_METHOD(Result<LogIndex>, EditRows, (std::string, EditRequest, Identity),
               (override));
-  MOCK_METHOD(Result<RowBatch>, GetRows, (std::string, std::vector<RowId>),
+  MOCK_METHOD(Result<StoredRows>, GetRows, (std::string, std::vector<RowId>),
               (override));
   MOCK_METHOD(Result<std::vector<SearchResult>>, Search,
               (std::string, SearchRequest), (override));
@@ -119,10 +119,10 @@ auto Yield(Value value) {
 }
 
 // Returns rows of the greatest dimension, of about 45 KB each as JSON.
-inline RowBatch MakeWideRows(size_t row_count) {
-  return {.dimension = kMaxDimension,
-          .ids = std::vector<RowId>(row_count),
-          .values = std::vector<float>(row_count * kMaxDimension, 1.0F / 3)};
+inline StoredRows MakeWideRows(size_t row_count) {
+  return {{.dimension = kMaxDimension,
+           .ids = std::vector<RowId>(row_count),
+           .values = std::vector<float>(row_count * kMaxDimension, 1.0F / 3)}};
 }
 
 // Serves on a free loopback port. An unexpected call fails the test.

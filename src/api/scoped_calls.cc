@@ -38,13 +38,15 @@ Task<absl::Status> CheckJobAccess(Service& service, Caller caller,
   if (requires_backup && job.kind != "backup") {
     co_return caller.CheckPermission(Permission::kWrite);
   }
-  if (caller.IsInScope(job.collection_name)) co_return absl::OkStatus();
+  if (caller.IsInScope(job.collection_name) || caller.IsInScope(job.alias)) {
+    co_return absl::OkStatus();
+  }
   for (const std::string& name : caller.GetScope()) {
-    const absl::StatusOr<AliasDescription> alias =
-        co_await service.GetAlias(name);
-    if (absl::IsNotFound(alias.status())) continue;
-    SIVF_CO_RETURN_IF_ERROR(alias.status());
-    if (alias->collection_name == job.collection_name) {
+    const absl::StatusOr<CollectionIdentity> identity =
+        co_await service.GetCollectionId(name);
+    if (absl::IsNotFound(identity.status())) continue;
+    SIVF_CO_RETURN_IF_ERROR(identity.status());
+    if (identity->collection_id == FormatCollectionId(job.collection_id)) {
       co_return absl::OkStatus();
     }
   }

@@ -18,8 +18,9 @@ Service::Result<std::vector<AliasDescription>> ListAliasesInScope(
 // Leaves the nodes, which clients need for failover.
 void RemoveOtherCollections(const Caller& caller, ClusterDescription& cluster);
 
-// Yields PermissionDenied unless the job's collection, or an alias of it, is in
-// the scope of `caller`. With `requires_backup`, also for another kind of job.
+// Yields PermissionDenied unless the scope of `caller` has the job's
+// collection, an alias of it, or the alias through which the job was submitted.
+// With `requires_backup`, also for another kind of job.
 Task<absl::Status> CheckJobAccess(Service& service, Caller caller,
                                   std::string job_id, bool requires_backup);
 

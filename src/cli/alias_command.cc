@@ -89,8 +89,12 @@ absl::Status DeleteAlias(const AliasArguments& arguments) {
       const auto client,
       ClusterClient::Create(loop, arguments.client.endpoints));
   SIVF_RETURN_IF_ERROR(loop.RunTask(client->SelectEndpoint()));
-  SIVF_RETURN_IF_ERROR(loop.RunTask(
-      DropCollectionOnce(*client, path, loop.GetTime() + kCallTimeout)));
+  const MonotonicTime deadline = loop.GetTime() + kCallTimeout;
+  // Unlike that of a collection, the session also opens for an absent name.
+  SIVF_RETURN_IF_ERROR(
+      loop.RunTask(client->Call({"GET", path}, deadline)).status());
+  SIVF_RETURN_IF_ERROR(
+      loop.RunTask(DropCollectionOnce(*client, path, deadline)));
   absl::PrintF("%s\n", arguments.client.prints_json
                            ? "{}"
                            : "Deleted alias " + arguments.alias + ".");

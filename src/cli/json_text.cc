@@ -41,4 +41,14 @@ std::string_view ConsumeAttributes(std::string_view& body) {
   return text;
 }
 
+std::string_view ConsumeDistance(std::string_view& body) {
+  constexpr std::string_view kKey = R"("distance":)";
+  const size_t key_offset = body.find(kKey);
+  if (key_offset == std::string_view::npos) return {};
+  body.remove_prefix(key_offset + kKey.size());
+  std::string_view text = body.substr(0, body.find_first_of(",}"));
+  if (text.ends_with(".0")) text.remove_suffix(2);
+  return text;
+}
+
 }  // namespace sivf

@@ -20,4 +20,8 @@ absl::Status AddJsonMember(std::string_view option, std::string_view name,
 // Removes and returns the next row's attributes from `body`, a response's text.
 std::string_view ConsumeAttributes(std::string_view& body);
 
+// The same for the next hit's distance, which --search-after needs exactly.
+// Requires that the attributes of the earlier hits are consumed.
+std::string_view ConsumeDistance(std::string_view& body);
+
 }  // namespace sivf

@@ -122,7 +122,7 @@ void PrintResult(const json::value& result, std::string_view& body) {
   std::vector<std::vector<std::string>> table = {{"RANK", "ID", "DISTANCE"}};
   for (const json::value& hit : GetArrayField(result, "hits")) {
     table.push_back({std::to_string(table.size()), GetStringField(hit, "id"),
-                     absl::StrFormat("%.7g", GetNumberField(hit, "distance"))});
+                     std::string(ConsumeDistance(body))});
     if (!GetField(hit, "attributes").is_object()) continue;
     table.back().emplace_back(ConsumeAttributes(body));
     table.front().resize(table.back().size(), "ATTRIBUTES");

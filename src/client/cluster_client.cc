@@ -1,6 +1,9 @@
 #include "client/cluster_client.h"
 
 #include <algorithm>
+#include <cmath>
+#include <numeric>
+#include <set>
 #include <utility>
 
 #include "api/http/response_encoding.h"
@@ -30,9 +33,27 @@ constexpr Duration kJobCallTimeout = 100s;
 constexpr Duration kJobPollInterval = 500ms;
 constexpr CallOptions kBoundedAttempts = {.attempt_timeout = 6s};
 
-// An endpoint without an answer is avoided for this multiple of the attempt's
+// An endpoint that has failed is avoided for this multiple of the attempt's
 // duration.
 constexpr int kExclusionFactor = 10;
+
+// Returns the step from one endpoint to the next that a call tries. Neighbors
+// in the list tend to share a zone, so it is near the golden section, which
+// spreads any number of attempts evenly. It is coprime, so they reach every
+// endpoint.
+size_t ComputeStride(size_t endpoint_count) {
+  const auto get_deviation = [&](size_t stride) {
+    return std::abs((static_cast<double>(stride) / endpoint_count) - 0.382);
+  };
+  size_t best_stride = 1;
+  for (size_t stride = 2; 2 * stride < endpoint_count; ++stride) {
+    if (std::gcd(stride, endpoint_count) == 1 &&
+        get_deviation(stride) < get_deviation(best_stride)) {
+      best_stride = stride;
+    }
+  }
+  return best_stride;
+}
 
 // Yields an error if the endpoint falls silent before `response` is resolved.
 Task<absl::Status> ProbeEndpoint(
@@ -55,6 +76,7 @@ absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::Create(
   std::unique_ptr<ClusterClient> client(new ClusterClient(loop));
   SIVF_ASSIGN_OR_RETURN(client->clients_, CreateHttpClients(loop, endpoints));
   client->exclusion_end_times_.resize(client->clients_.size());
+  client->stride_ = ComputeStride(client->clients_.size());
   return client;
 }
 
@@ -62,7 +84,7 @@ size_t ClusterClient::SelectFirstIndex(const CallOptions& options) const {
   const size_t first_index = options.endpoint_index.value_or(preferred_index_);
   if (!options.attempt_timeout.has_value()) return first_index;
   for (size_t offset = 0; offset < clients_.size(); ++offset) {
-    const size_t index = (first_index + offset) % clients_.size();
+    const size_t index = (first_index + (offset * stride_)) % clients_.size();
     if (exclusion_end_times_[index] <= loop_.GetTime()) return index;
   }
   return first_index;
@@ -85,7 +107,8 @@ Task<absl::StatusOr<HttpResponse>> ClusterClient::SendAttempt(
           });
   }
   absl::StatusOr<HttpResponse> response = co_await promise;
-  if (!response.ok()) {
+  // A node that is cut off from the others answers, but only at its timeout.
+  if (!response.ok() || response->status_code >= 500) {
     const MonotonicTime now = loop_.GetTime();
     exclusion_end_times_[index] =
         std::max(exclusion_end_times_[index],
@@ -99,7 +122,8 @@ Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
   size_t index = SelectFirstIndex(options);
   Duration backoff = kInitialBackoff;
   absl::Status last_refusal;
-  for (size_t attempt_count = 1;; ++attempt_count, ++index) {
+  std::set<size_t> untrusted_indexes;
+  for (size_t attempt_count = 1;; ++attempt_count, index += stride_) {
     index %= clients_.size();
     // Shared, because an abandoned attempt may outlive this task.
     const auto upload_time = std::make_shared<Duration>();
@@ -115,6 +139,13 @@ Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
     if (attempt_count <= kMaxDeadlineExtensionCount) deadline += *upload_time;
     const bool is_answered = response.ok();
     absl::StatusOr<std::string> body = ExtractBody(std::move(response));
+    if (!is_answered && absl::IsUnauthenticated(body.status())) {
+      // An invalid certificate is the fault of one node, unless all have one.
+      untrusted_indexes.insert(index);
+      if (untrusted_indexes.size() == clients_.size()) co_return body;
+      body = absl::UnavailableError(body.status().message());
+      if (last_refusal.ok()) last_refusal = body.status();
+    }
     if (!IsRetryable(body.status().code())) {
       preferred_index_ = index;
       co_return body;
@@ -125,7 +156,7 @@ Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
     if ((has_tried_all && options.tries_each_endpoint_once) ||
         loop_.GetTime() + pause + kMinAttemptDuration >= deadline) {
       // A node's refusal explains more than the timeout of a later attempt.
-      if (is_answered || last_refusal.ok()) co_return body;
+      if (last_refusal.ok() || last_refusal == body.status()) co_return body;
       co_return AddContext(
           body.status(),
           absl::StrFormat("%s; last attempt", GetMessage(last_refusal)));
@@ -158,7 +189,7 @@ Task<absl::Status> ClusterClient::SelectEndpoint() {
   for (size_t index = 0; index < clients_.size(); ++index) {
     timer_ids[index] =
         loop_.StartTimer(start_time + (index * kNextEndpointDelay),
-                         [=] { call_endpoint(index); });
+                         [=, this] { call_endpoint(index * stride_); });
   }
   const absl::Status status = co_await first_outcome;
   for (const auto& timer_id : timer_ids) loop_.CancelTimer(timer_id);

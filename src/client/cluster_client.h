@@ -42,7 +42,7 @@ class ClusterClient {
 
   // Yields the body of a 2xx response. Converts an error response to the status
   // with its code and message. Until `deadline`, repeats `request`, which must
-  // be idempotent, on the next endpoint after a retryable error.
+  // be idempotent, on another endpoint after a retryable error.
   Task<absl::StatusOr<std::string>> CallForText(HttpRequest request,
                                                 MonotonicTime deadline,
                                                 CallOptions options = {});
@@ -78,6 +78,7 @@ class ClusterClient {
   std::vector<std::unique_ptr<HttpClient>> clients_;
   std::vector<MonotonicTime> exclusion_end_times_;  // Per endpoint.
   size_t preferred_index_ = 0;
+  size_t stride_ = 1;  // Between the endpoints of consecutive attempts.
 };
 
 // Blocks for one ClusterClient::Call, after one of `endpoints` has proved to be

@@ -41,6 +41,20 @@ TEST_F(ClusterClientTest, MovesToTheNextEndpointAndStaysThere) {
   EXPECT_EQ(ListCollections(1min).status(), absl::NotFoundError("final"));
 }
 
+TEST_F(ClusterClientTest, SecondAttemptLeavesTheZoneOfTheFirstEndpoint) {
+  EXPECT_CALL(first_.GetService(), ListCollections)
+      .WillOnce(Yield(absl::UnavailableError("cut off")));
+  EXPECT_CALL(second_.GetService(), ListCollections)
+      .WillOnce(Yield(std::vector<std::string>()));
+  ClusterEndpoints endpoints;
+  endpoints.urls.resize(4, first_.GetEndpoint());
+  endpoints.urls.resize(11, second_.GetEndpoint());
+  ASSERT_OK_AND_ASSIGN(const auto client,
+                       ClusterClient::Create(loop_, endpoints));
+  EXPECT_OK(loop_.RunTask(
+      client->Call({"GET", "/v1/collections"}, loop_.GetTime() + 1min)));
+}
+
 Service::Result<std::vector<std::string>> ListAfterOneHour(EventLoop& loop) {
   co_await SleepFor(loop, 1h);
   co_return std::vector<std::string>();

@@ -73,20 +73,22 @@ struct PendingFile {
   std::string contents;
 };
 
-// Appends to `files` the cluster's file `name` if this is the first run, and
-// its copy for each new host that lacks one. An existing host's files stay as
-// they are, since removing or changing one revokes access. For the same reason,
-// a new host gets a copy only if all existing hosts have that very file.
+// Appends to `files` the cluster's file `name` if this is the first run and it
+// has `initial_contents`, and its copy for each new host that lacks one. An
+// existing host's files stay as they are, since removing or changing one
+// revokes access. For the same reason, a new host gets a copy only if all
+// existing hosts have that very file.
 absl::Status PlanSharedFile(const CredentialsRequest& request,
                             const std::vector<std::string>& existing_hosts,
-                            const char* name, std::string initial_contents,
+                            const char* name, OptionalFile initial_contents,
                             std::vector<PendingFile>& files) {
   const auto get_host_path = [&](const std::string& host) {
     return GetHostCredentialsDirectory(request.directory, host) / name;
   };
   const Path path = request.directory / name;
   SIVF_ASSIGN_OR_RETURN(OptionalFile contents, ReadOptionalFile(path));
-  if (!contents.has_value() && existing_hosts.empty()) {
+  if (!contents.has_value() && initial_contents.has_value() &&
+      existing_hosts.empty()) {
     contents = std::move(initial_contents);
     files.push_back({path, *contents});
   }
@@ -165,6 +167,8 @@ absl::Status GenerateCredentials(const CredentialsRequest& request) {
         PlanSharedFile(request, existing_hosts, name,
                        GenerateRandomHex(kApiKeyRandomBytes) + "\n", files));
   }
+  SIVF_RETURN_IF_ERROR(PlanSharedFile(request, existing_hosts,
+                                      kNamedKeysFileName, std::nullopt, files));
   SIVF_RETURN_IF_ERROR(PlanSharedFile(request, existing_hosts, kCaFileName,
                                       authority.certificate, files));
 

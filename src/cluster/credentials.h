@@ -16,6 +16,7 @@ namespace sivf {
 inline constexpr const char* kCaFileName = "ca.pem";
 inline constexpr const char* kReadWriteKeyFileName = "read-write.key";
 inline constexpr const char* kReadOnlyKeyFileName = "read-only.key";
+inline constexpr const char* kNamedKeysFileName = "named.keys";
 
 // The options of every process that listens.
 struct SecurityOptions {

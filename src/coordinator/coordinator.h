@@ -107,7 +107,7 @@ class Coordinator final : public Service {
                               std::optional<WriteIdentity> identity) override;
   Result<LogIndex> EditRows(std::string name, EditRequest edit,
                             std::optional<WriteIdentity> identity) override;
-  Result<RowBatch> GetRows(std::string name, std::vector<RowId> ids) override;
+  Result<StoredRows> GetRows(std::string name, std::vector<RowId> ids) override;
   Result<RowCount> CountRows(std::string name,
                              std::optional<FilterExpression> filter) override;
   Result<ScanPage> ScanRows(std::string name, ScanRequest request) override;
@@ -212,6 +212,15 @@ class Coordinator final : public Service {
   Result<CollectionPointer> FollowAlias(const std::string& name,
                                         MonotonicTime deadline);
 
+  // Returns the ID of the collection that an alias with `settings` names. The
+  // collection may be dropped, and the result then be 0.
+  CollectionId FindAliasTargetId(
+      const proto::CollectionSettings& settings) const;
+
+  // The same, even if this node's catalog lags.
+  Result<CollectionId> ResolveAliasTargetId(const Snapshot& alias_snapshot,
+                                            MonotonicTime deadline);
+
   // Yields a fresh snapshot of the alias's log, or NotFound if `alias` is none.
   Result<Snapshot> ReadAlias(const std::string& alias, MonotonicTime deadline);
 
@@ -219,6 +228,13 @@ class Coordinator final : public Service {
   // unless its ID differs from `expected_id`. An alias itself stays.
   Task<absl::Status> DropNamedCollection(
       std::string name, std::optional<CollectionId> expected_id);
+
+  // Yields NotFound only if the collection `id` is dropped, because that status
+  // acknowledges a repeated drop. Its session was sent to `name`.
+  Task<absl::Status> AnswerUnmatchedDrop(const std::string& name,
+                                         CollectionId id,
+                                         absl::Status not_found,
+                                         MonotonicTime deadline);
 
   // Returns the collection of a write's session, if the write has reached
   // another `collection` through an alias.

@@ -337,6 +337,27 @@ Task<SearchBatcher::Results> CheckAndSearch(
   co_return results;
 }
 
+// Each yields the result of `read` with the ID of the collection that answered.
+template <typename T>
+Service::Result<T> AddCollectionId(CollectionId id, Service::Result<T> read) {
+  absl::StatusOr<T> result = co_await read;
+  if (result.ok()) result->collection_id = id;
+  co_return result;
+}
+
+Service::Result<StoredRows> AddCollectionId(CollectionId id,
+                                            Service::Result<RowBatch> read) {
+  SIVF_CO_ASSIGN_OR_RETURN(RowBatch rows, co_await read);
+  co_return StoredRows{std::move(rows), id};
+}
+
+Task<SearchBatcher::Results> AddCollectionId(
+    CollectionId id, Task<SearchBatcher::Results> read) {
+  SIVF_CO_ASSIGN_OR_RETURN(std::vector<SearchResult> results, co_await read);
+  for (SearchResult& result : results) result.collection_id = id;
+  co_return results;
+}
+
 }  // namespace
 
 Service::Result<std::string> Coordinator::CreateSession(std::string name) {
@@ -431,18 +452,22 @@ Service::Result<LogIndex> Coordinator::EditRows(
   co_return result;
 }
 
-Service::Result<RowBatch> Coordinator::GetRows(std::string name,
-                                               std::vector<RowId> ids) {
+Service::Result<StoredRows> Coordinator::GetRows(std::string name,
+                                                 std::vector<RowId> ids) {
   const MonotonicTime start_time = context_.loop.GetTime();
   const MonotonicTime deadline = start_time + kRequestTimeout;
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return RunWithinBudget(
-            get_budget_, ids.size() * GetMaxRowBytes(GetSettings(*collection)),
-            ReadFreshSnapshot(
-                fanout_, *collection, deadline, [&](const ReadScope& scope) {
-                  return LookUpRows(search_context_, tail_passes_, scope, ids);
-                }));
+        return AddCollectionId(
+            collection->GetId(),
+            RunWithinBudget(
+                get_budget_,
+                ids.size() * GetMaxRowBytes(GetSettings(*collection)),
+                ReadFreshSnapshot(fanout_, *collection, deadline,
+                                  [&](const ReadScope& scope) {
+                                    return LookUpRows(search_context_,
+                                                      tail_passes_, scope, ids);
+                                  })));
       });
   const Duration elapsed = context_.loop.GetTime() - start_time;
   metrics_.gets.Record(result.status(), ids.size(), elapsed);
@@ -460,10 +485,12 @@ Service::Result<RowCount> Coordinator::CountRows(
   };
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return ConfirmRefusal(
-            *collection, deadline,
-            ReadMatchingRows(context_, fanout_, filtered_reads_, *collection,
-                             shared_filter, deadline, count));
+        return AddCollectionId(
+            collection->GetId(),
+            ConfirmRefusal(
+                *collection, deadline,
+                ReadMatchingRows(context_, fanout_, filtered_reads_,
+                                 *collection, shared_filter, deadline, count)));
       });
   metrics_.collection_latencies.Record(name, "count", result.status(),
                                        context_.loop.GetTime() - start_time);
@@ -481,13 +508,16 @@ Service::Result<ScanPage> Coordinator::ScanRows(std::string name,
   };
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return ConfirmRefusal(
-            *collection, deadline,
-            RunWithinBudget(
-                get_budget_,
-                GetMaxScanBytes(*collection, *directory_.GetView(), request),
-                ReadMatchingRows(context_, fanout_, filtered_reads_,
-                                 *collection, filter, deadline, scan)));
+        return AddCollectionId(
+            collection->GetId(),
+            ConfirmRefusal(
+                *collection, deadline,
+                RunWithinBudget(
+                    get_budget_,
+                    GetMaxScanBytes(*collection, *directory_.GetView(),
+                                    request),
+                    ReadMatchingRows(context_, fanout_, filtered_reads_,
+                                     *collection, filter, deadline, scan))));
       });
   metrics_.collection_latencies.Record(name, "scan", result.status(),
                                        context_.loop.GetTime() - start_time);
@@ -500,11 +530,12 @@ Service::Result<std::vector<SearchResult>> Coordinator::Search(
   const auto filter = TakeFilter(request.filter);
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return ConfirmRefusal(
-            *collection, deadline,
-            CheckAndSearch(context_, batcher_, recall_sampler_,
-                           selecting_searcher_, collection, request, filter,
-                           deadline));
+        return AddCollectionId(
+            collection->GetId(),
+            ConfirmRefusal(*collection, deadline,
+                           CheckAndSearch(context_, batcher_, recall_sampler_,
+                                          selecting_searcher_, collection,
+                                          request, filter, deadline)));
       });
   const Duration elapsed = context_.loop.GetTime() - request.arrival_time;
   metrics_.searches.Record(

@@ -21,7 +21,8 @@ std::vector<InstructionSet> GetSupportedInstructionSets() {
   __builtin_cpu_init();  // The caller may be a static initializer.
   std::vector<InstructionSet> sets = {InstructionSet::kScalar};
   if (!(__builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") &&
-        __builtin_cpu_supports("bmi") && __builtin_cpu_supports("bmi2"))) {
+        __builtin_cpu_supports("f16c") && __builtin_cpu_supports("bmi") &&
+        __builtin_cpu_supports("bmi2"))) {
     return sets;
   }
   sets.push_back(InstructionSet::kAvx2);

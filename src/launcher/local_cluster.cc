@@ -71,6 +71,25 @@ struct LocalCredentials {
   ClientCredentials launcher;
 };
 
+// Returns a key that the nodes with the credentials in `directory` accept.
+absl::StatusOr<std::string> FindApiKey(const Path& directory) {
+  for (const char* name :
+       {kReadOnlyKeyFileName, kReadWriteKeyFileName, kNamedKeysFileName}) {
+    const auto text = ReadWholeFile(GetPosixFileSystem(), directory / name);
+    if (absl::IsNotFound(text.status())) continue;
+    SIVF_RETURN_IF_ERROR(text.status());
+    const auto lines = SplitKeyLines(*text, KeyLayout::kSeveralPerLine);
+    SIVF_RETURN_IF_ERROR(
+        AddContext(lines.status(), (directory / name).string()));
+    for (const std::vector<std::string>& words : *lines) {
+      if (!words.empty()) return words.back();
+    }
+  }
+  return absl::FailedPreconditionError(
+      absl::StrFormat("%s has no API key, expected one in %s",
+                      directory.string(), kReadWriteKeyFileName));
+}
+
 // Generates the credentials of a new secure cluster, and loads them.
 absl::StatusOr<LocalCredentials> PrepareCredentials(
     const Path& cluster_directory, const proto::LocalCluster& cluster) {
@@ -84,9 +103,9 @@ absl::StatusOr<LocalCredentials> PrepareCredentials(
       GetHostCredentialsDirectory(directory, kLoopbackHost)};
   SIVF_ASSIGN_OR_RETURN(const MutualTls tls,
                         LoadMutualTls(security.GetTlsFiles(), kLoopbackHost));
-  SIVF_ASSIGN_OR_RETURN(const std::vector<std::string> keys,
-                        ReadKeyFile(directory / kReadOnlyKeyFileName));
-  return LocalCredentials{security, {tls.client, keys.front()}};
+  SIVF_ASSIGN_OR_RETURN(const std::string key,
+                        FindApiKey(security.credentials_directory));
+  return LocalCredentials{security, {tls.client, key}};
 }
 
 // Returns the indexes of the selected nodes that are not running, or whose

@@ -114,20 +114,26 @@ class EtcdStarter {
   }
 
   // Returns whether the serving members have intact stores. Otherwise it has
-  // stopped a corrupt member, or started a third one to identify it.
+  // stopped a corrupt member, started a third one to identify it, or found that
+  // the quorum is lost again.
   absl::StatusOr<bool> VerifyStores() {
     absl::StatusOr<std::optional<std::string>> corrupt_name;
+    bool has_quorum = true;
     const auto is_decided = [&] {
       const std::vector<EtcdMember> voters = WaitForServingMembers();
       const size_t running_count =
           kEtcdMemberCount - ListStoppedMembers().size();
       corrupt_name = absl::UnavailableError("etcd has lost its quorum");
-      if (voters.size() < std::min(running_count, kEtcdQuorumSize))
-        return false;
+      has_quorum = voters.size() >=
+                   std::clamp<size_t>(running_count, 1, kEtcdQuorumSize);
+      if (!has_quorum) return true;
       corrupt_name = FindCorruptEtcdMember(voters);
       return corrupt_name.ok() || absl::IsDataLoss(corrupt_name.status());
     };
     PollUntil(is_decided, options_.deadline);
+    // A member may have been shutting down.
+    if (!has_quorum && std::chrono::steady_clock::now() < options_.deadline)
+      return false;
     if (absl::IsDataLoss(corrupt_name.status())) {
       // One of the two has the damaged directory, so the third is intact.
       SIVF_ASSIGN_OR_RETURN(const EtcdMemberStates states, ReadStates());

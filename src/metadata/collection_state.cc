@@ -69,6 +69,7 @@ absl::Status UpdateSettings(const proto::UpdateSettings& update,
           "alias_target cannot turn a collection into an alias or back");
     }
     settings.set_alias_target(update.alias_target());
+    settings.set_alias_target_id(update.alias_target_id());
   }
   if (update.has_layout()) settings.set_layout(update.layout());
   if (update.has_target_recall()) {

@@ -139,6 +139,7 @@ absl::Status SubmitJob(const proto::SubmitJob& command, LogIndex index,
   job.set_replaces_lost_model(command.job().replaces_lost_model());
   job.set_is_automatic(command.job().is_automatic());
   job.set_state_version(command.job().state_version());
+  job.set_alias(command.job().alias());
   job.set_session_id(command.job().session_id());
   job.set_sequence_number(command.job().sequence_number());
   job.set_state(job.kind() == proto::Job::IMPORT ? proto::Job::UPLOADING

@@ -1,5 +1,6 @@
 #include "node/api_key_sources.h"
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <optional>
@@ -9,6 +10,9 @@
 #include <vector>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/match.h"
+#include "absl/strings/str_join.h"
+#include "absl/strings/str_split.h"
 #include "base/logging.h"
 #include "base/types.h"
 
@@ -17,7 +21,6 @@ namespace {
 
 constexpr Duration kPollInterval = 500ms;
 
-constexpr const char* kNamedKeysFileName = "named.keys";
 constexpr const char* kNamedKeysFileVariable = "SIVF_NAMED_KEYS_FILE";
 
 struct UnnamedKeySource {
@@ -79,6 +82,10 @@ absl::StatusOr<KeyTexts> ReadKeyTexts(const SecurityOptions& options) {
 absl::StatusOr<ApiKeys> ParseKeyTexts(const KeyTexts& texts) {
   ApiKeys keys;
   for (const auto& [source, permission, layout, text] : texts) {
+    // Emptying a file revokes its keys.
+    if (layout == KeyLayout::kOnePerLine &&
+        absl::StripAsciiWhitespace(text).empty())
+      continue;
     SIVF_RETURN_IF_ERROR(AddContext(
         permission.has_value() ? keys.AddKeys(text, *permission, layout,
                                               source.filename().string())
@@ -88,16 +95,57 @@ absl::StatusOr<ApiKeys> ParseKeyTexts(const KeyTexts& texts) {
   return keys;
 }
 
-absl::Status ApplyKeyTexts(absl::StatusOr<KeyTexts> texts,
-                           const ApiKeys& keys) {
-  SIVF_RETURN_IF_ERROR(texts.status());
-  // Emptying a file revokes its keys.
-  std::erase_if(*texts, [](const KeyText& source) {
-    return absl::StripAsciiWhitespace(source.text).empty();
+// Returns whether `text`, which need not be valid, has `key` outside a comment.
+bool IsKeyListed(const std::string& key, const std::string& text) {
+  const std::vector<std::string> lines =
+      absl::StrSplit(text, absl::ByAnyChar("\r\n"));
+  return std::ranges::any_of(lines, [&](const std::string& line) {
+    const size_t offset = line.find(key);
+    // The other two markers are errors, but are meant as comments.
+    return offset != std::string::npos &&
+           offset <= std::min(line.find_first_of("#;"), line.find("//"));
   });
+}
+
+// Returns the valid `text` without the keys that its `invalid_edit` has
+// removed. An edit without any of the keys may be a damaged file, and removes
+// none.
+std::string RemoveUnlistedKeys(const std::string& text,
+                               const std::string& invalid_edit) {
+  const auto lines = SplitKeyLines(text, KeyLayout::kSeveralPerLine);
+  if (!lines.ok()) return text;
+  std::string retained;
+  bool has_any_key = false;
+  for (const std::vector<std::string>& words : *lines) {
+    if (words.empty()) continue;
+    has_any_key |= absl::StrContains(invalid_edit, words.back());
+    if (IsKeyListed(words.back(), invalid_edit)) {
+      retained += absl::StrJoin(words, " ") + "\n";
+    }
+  }
+  return has_any_key ? retained : text;
+}
+
+// Replaces `keys` and their sources `applied`. An invalid source in `texts`
+// yields an error and adds no key, but does not prevent a revocation.
+absl::Status ApplyKeyTexts(absl::StatusOr<KeyTexts> texts, const ApiKeys& keys,
+                           KeyTexts& applied) {
+  SIVF_RETURN_IF_ERROR(texts.status());
+  absl::Status status;
+  for (KeyText& current : *texts) {
+    const absl::Status validity = ParseKeyTexts({current}).status();
+    if (validity.ok()) continue;
+    status.Update(validity);
+    const auto former =
+        std::ranges::find(applied, current.source, &KeyText::source);
+    current.text = former == applied.end()
+                       ? ""
+                       : RemoveUnlistedKeys(former->text, current.text);
+  }
   SIVF_ASSIGN_OR_RETURN(const ApiKeys loaded, ParseKeyTexts(*texts));
   keys.ReplaceKeys(loaded);
-  return absl::OkStatus();
+  applied = *std::move(texts);
+  return status;
 }
 
 }  // namespace
@@ -122,6 +170,7 @@ absl::StatusOr<ApiKeys> LoadApiKeys(const SecurityOptions& options) {
 void ReloadApiKeysForever(const SecurityOptions& options, const ApiKeys& keys) {
   std::optional<absl::StatusOr<KeyTexts>> handled;
   absl::StatusOr<KeyTexts> previous = ReadKeyTexts(options);
+  KeyTexts applied = previous.value_or(KeyTexts());
   while (true) {
     std::this_thread::sleep_for(kPollInterval);
     const absl::StatusOr<KeyTexts> current = ReadKeyTexts(options);
@@ -129,9 +178,12 @@ void ReloadApiKeysForever(const SecurityOptions& options, const ApiKeys& keys) {
     if (std::exchange(previous, current) != current || handled == current) {
       continue;
     }
-    const absl::Status status = ApplyKeyTexts(current, keys);
+    const absl::Status status = ApplyKeyTexts(current, keys, applied);
     if (!status.ok()) {
-      LogError("the API keys remain unchanged: %s", GetMessage(status));
+      LogError(
+          "a source of API keys is invalid, so its listed keys remain "
+          "unchanged: %s",
+          GetMessage(status));
     } else if (handled.has_value()) {
       LogInfo("reloaded the API keys");
     }

@@ -260,7 +260,7 @@ class SimulatedClients {
 
   Task<> GetAllRows(size_t machine) {
     Read read{.start_time = loop_.GetTime()};
-    const auto rows = co_await caller_.CallNode<RowBatch>(
+    const auto rows = co_await caller_.CallNode<StoredRows>(
         machine, [](Service& service, MonotonicTime) {
           std::vector<RowId> ids(kRowCount);
           std::iota(ids.begin(), ids.end(), 0);

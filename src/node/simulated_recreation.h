@@ -169,7 +169,7 @@ class SimulatedRecreation {
         }
       }
       if (dropped_ids.empty()) continue;
-      const auto rows = co_await caller_.CallNode<RowBatch>(
+      const auto rows = co_await caller_.CallNode<StoredRows>(
           nodes_.ChooseMachine(),
           [dropped_ids](Service& service, MonotonicTime) {
             return service.GetRows(kName, dropped_ids);

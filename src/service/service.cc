@@ -1,6 +1,7 @@
 #include "service/service.h"
 
 #include "absl/strings/cord.h"
+#include "absl/strings/str_format.h"
 #include "base/bytes.h"
 
 namespace sivf {
@@ -9,6 +10,10 @@ namespace {
 constexpr absl::string_view kMissingSegmentsUrl = "sivf/missing_segment_ids";
 
 }  // namespace
+
+std::string FormatCollectionId(CollectionId collection_id) {
+  return absl::StrFormat("%016x", collection_id);
+}
 
 std::vector<SegmentId> GetMissingSegmentIds(const absl::Status& status) {
   return CopyFromBytes<SegmentId>(std::string(

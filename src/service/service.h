@@ -153,6 +153,7 @@ struct SearchResult {
   // The missing segments, and those that were requested together with them but
   // hold none of this query's lists. In any order, and may repeat.
   std::vector<SegmentId> unanswered_segment_ids;
+  CollectionId collection_id = 0;  // Of the collection that answered.
 };
 
 // Returns the segments named by the status of a refused read, if any.
@@ -162,9 +163,17 @@ std::vector<SegmentId> GetMissingSegmentIds(const absl::Status& status);
 absl::Status AttachMissingSegmentIds(absl::Status status,
                                      const std::vector<SegmentId>& segment_ids);
 
+// Returns the form in which the API shows `collection_id`.
+std::string FormatCollectionId(CollectionId collection_id);
+
+struct StoredRows : RowBatch {
+  CollectionId collection_id = 0;
+};
+
 struct RowCount {
   uint64_t row_count = 0;
   LogIndex snapshot_version = 0;
+  CollectionId collection_id = 0;
 };
 
 struct ScanRequest {
@@ -178,6 +187,7 @@ struct ScanPage {
   RowBatch rows;  // By ascending ID. Has no values unless they were requested.
   std::optional<RowId> next_after_id;  // Absent if no further row matches.
   LogIndex snapshot_version = 0;
+  CollectionId collection_id = 0;
 };
 
 struct AliasDescription {
@@ -296,6 +306,8 @@ struct JobDescription {
   std::string state;     // A proto::Job::State in lowercase.
   std::string progress;  // The current step, for display.
   absl::Status error;    // Not OK iff the state is "failed".
+  CollectionId collection_id = 0;
+  std::string alias;  // Through which the job was submitted, if any.
 };
 
 struct BackupDescription {
@@ -342,6 +354,8 @@ struct CollectionHealth {
   uint64_t segment_row_count = 0;  // Without those in delete bitmaps.
   // Of the open and the recently finished jobs.
   std::map<std::pair<proto::Job::Kind, proto::Job::State>, uint64_t> job_counts;
+  // An alias has its own log, and the rows and segments of its collection.
+  bool is_alias = false;
 };
 
 // An entry of a node's quarantine; see quarantine/quarantine.h.
@@ -462,8 +476,8 @@ class Service {
                                     std::optional<WriteIdentity> identity) = 0;
 
   // Yields the rows that exist, in the order of `ids`.
-  virtual Result<RowBatch> GetRows(std::string name,
-                                   std::vector<RowId> ids) = 0;
+  virtual Result<StoredRows> GetRows(std::string name,
+                                     std::vector<RowId> ids) = 0;
 
   virtual Result<RowCount> CountRows(
       std::string name, std::optional<FilterExpression> filter) = 0;

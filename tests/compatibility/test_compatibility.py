@@ -238,3 +238,9 @@ def test_alias_and_unfinished_restores_continue(fixture_directory, start_cluster
         mirror.delete([130])
         restore_stream(fixture_directory, collection)
         assert_rows_and_searches_equal(mirror, queries)
+
+    # The alias was stored without its collection's ID.
+    target = cluster.get_collection("plain")
+    target.client.call("DELETE", target.path)
+    target.create(2)
+    assert cluster.get_collection("alias").send("count").status == 404

@@ -1,5 +1,6 @@
 """Repeated or split calls neither revert a later change nor reach a later collection."""
 
+import contextlib
 import json
 
 import numpy as np
@@ -91,3 +92,57 @@ def test_split_read_does_not_mix_two_collections(connect, client, proxy, name, a
     read = getattr(connect(proxy.endpoint).get_collection(name), action)
     with pytest.raises(sivf.NotFoundError, match="dropped during the call"):
         read(range(ROW_COUNT) if action == "get" else np.zeros((ROW_COUNT, 2)))
+
+
+@pytest.mark.parametrize("action", ["get", "search_batch"])
+def test_split_read_through_a_switched_alias_has_one_collection(
+    connect, client, proxy, name, action
+):
+    alias, empty_name = f"{name}_alias", f"{name}_empty"
+    targets = iter([empty_name, name])  # A switch, and its rollback after the next request.
+
+    def switch_after_read(method, path):
+        if path.endswith(f"/{action}") and (target := next(targets, None)):
+            client.set_alias(alias, target)
+        return False
+
+    create_with_rows(client, name)
+    client.create_collection(empty_name, 2)
+    client.set_alias(alias, name)
+    proxy.drops_response = switch_after_read
+    collection = connect(proxy.endpoint).get_collection(alias)
+    if action == "get":
+        assert len(collection.get(range(ROW_COUNT)).ids) == ROW_COUNT
+    else:
+        results = collection.search_batch(np.zeros((ROW_COUNT, 2)), k=1, timeout_ms=60_000)
+        assert [len(result.ids) for result in results] == [1] * ROW_COUNT
+    client.delete_alias(alias)
+    client.drop_collection(empty_name)
+
+
+def test_unanswered_write_continues_in_the_next_collection_of_an_alias(client, name):
+    alias, next_name = f"{name}_alias", f"{name}_next"
+    collections = [client.create_collection(each, 2) for each in (name, next_name)]
+    client.set_alias(alias, name)
+    collection = client.get_collection(alias)
+    collection.upsert([0], [[0, 0]])
+
+    def time_out_first_attempt():
+        operation = collection._operations.upsert([1], [[1, 1]])
+        next(operation)
+        client.set_alias(alias, next_name)
+        outcome = TimeoutError()
+        with contextlib.suppress(StopIteration):
+            while True:
+                outcome = yield operation.send(outcome)
+
+    collection._transport.run(time_out_first_attempt())
+    assert [each.scan().ids.tolist() for each in collections] == [[0], [1]]
+    client.delete_alias(alias)
+    client.drop_collection(next_name)
+
+
+def test_retried_deletion_of_an_absent_alias_fails(connect, proxy, name):
+    proxy.drop_next_response(name)
+    with pytest.raises(sivf.NotFoundError):
+        connect(proxy.endpoint).delete_alias(name)

@@ -178,8 +178,11 @@ async function runSearch(isLatest) {
 }
 
 async function pollNode() {
-  await reportErrors("cluster-error", async () => {
+  // A key that is limited to some collections cannot read the metrics.
+  await reportErrors("metrics-error", async () => {
     addMetricsReading(await fetchText("metrics", POLL_OPTIONS));
+  });
+  await reportErrors("cluster-error", async () => {
     const cluster = await fetchJson("v1/cluster", POLL_OPTIONS);
     renderNodes(cluster);
     renderCollections(cluster.collections);

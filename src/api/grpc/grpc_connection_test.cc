@@ -117,7 +117,7 @@ TEST(GrpcConnectionTest, StalledReaderDisplacesOnlyOtherLargeResponses) {
   EXPECT_CALL(node.GetService(), GetRows)
       .WillOnce([&](const auto&...) {
         executed.set_value();
-        return ReadyResult<RowBatch>{MakeWideRows(2000)};
+        return ReadyResult<StoredRows>{MakeWideRows(2000)};
       })
       .WillRepeatedly(Yield(MakeWideRows(10)));
   ExpectListCall(node);

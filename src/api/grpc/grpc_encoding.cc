@@ -110,6 +110,7 @@ void EncodeResult(const SearchResult& result, Duration server_time,
   CopyElements(result.missing_segment_ids,
                message.mutable_missing_segment_ids());
   message.set_snapshot_version(result.snapshot_version);
+  message.set_collection_id(FormatCollectionId(result.collection_id));
   message.set_per_segment_routing(!result.is_routing_shared);
   v1::SearchStats& stats = *message.mutable_stats();
   stats.set_nprobe(result.stats.probe_count);
@@ -167,13 +168,15 @@ void EncodeMessage(LogIndex snapshot_version, v1::WriteResponse& message) {
   message.set_snapshot_version(snapshot_version);
 }
 
-void EncodeMessage(const RowBatch& rows, v1::GetResponse& message) {
+void EncodeMessage(const StoredRows& rows, v1::GetResponse& message) {
   EncodeRows(rows, message);
+  message.set_collection_id(FormatCollectionId(rows.collection_id));
 }
 
 void EncodeMessage(const RowCount& count, v1::CountResponse& message) {
   message.set_row_count(count.row_count);
   message.set_snapshot_version(count.snapshot_version);
+  message.set_collection_id(FormatCollectionId(count.collection_id));
 }
 
 void EncodeMessage(const ScanPage& page, v1::ScanResponse& message) {
@@ -182,6 +185,7 @@ void EncodeMessage(const ScanPage& page, v1::ScanResponse& message) {
     message.set_next_after_id(*page.next_after_id);
   }
   message.set_snapshot_version(page.snapshot_version);
+  message.set_collection_id(FormatCollectionId(page.collection_id));
 }
 
 void EncodeMessage(const AliasDescription& alias, v1::Alias& message) {

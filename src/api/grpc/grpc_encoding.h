@@ -20,7 +20,7 @@ void EncodeMessage(const std::vector<std::string>& names,
 
 void EncodeMessage(const std::string& session_id, v1::Session& message);
 void EncodeMessage(LogIndex snapshot_version, v1::WriteResponse& message);
-void EncodeMessage(const RowBatch& rows, v1::GetResponse& message);
+void EncodeMessage(const StoredRows& rows, v1::GetResponse& message);
 void EncodeMessage(const RowCount& count, v1::CountResponse& message);
 void EncodeMessage(const ScanPage& page, v1::ScanResponse& message);
 void EncodeMessage(const AliasDescription& alias, v1::Alias& message);

@@ -296,7 +296,7 @@ TEST(HttpServerTest, StalledReaderDisplacesOnlyOtherLargeResponses) {
   // The JSON of the most rows exceeds the sockets' buffers.
   EXPECT_CALL(node.GetService(), GetRows("c", _))
       .WillRepeatedly([](const std::string&, const std::vector<RowId>& ids) {
-        return ReadyResult<RowBatch>{MakeWideRows(ids[0])};
+        return ReadyResult<StoredRows>{MakeWideRows(ids[0])};
       });
   const auto make_get = [](int row_count) {
     const std::string body = absl::StrFormat(R"({"ids":[%d]})", row_count);
@@ -423,10 +423,10 @@ TEST(HttpServerTest, ClosesIdleAndStalledConnections) {
   }
 }
 
-Service::Result<RowBatch> GetLargeRowsAfter(EventLoop& loop, Duration delay) {
+Service::Result<StoredRows> GetLargeRowsAfter(EventLoop& loop, Duration delay) {
   co_await SleepFor(loop, delay);
-  co_return RowBatch{1000, std::vector<RowId>(1000),
-                     std::vector<float>(1'000'000)};
+  co_return StoredRows{
+      {1000, std::vector<RowId>(1000), std::vector<float>(1'000'000)}};
 }
 
 TEST(HttpServerTest, SlowCallOutlastsTheTransferTimeoutAndAClosedPeer) {

@@ -275,9 +275,12 @@ void WriteClusterMetrics(const ClusterDescription& cluster,
       "quarantine_entries", "gauge",
       "Histories and missed drops that this node has set aside.");
   writer.AddSample({}, cluster.quarantine.size());
-  WriteCollectionMetrics(cluster.collections, writer);
-  WriteRecallMetrics(cluster.collections, writer);
-  WriteJobMetrics(cluster.collections, writer);
+  // A sum over the collections would otherwise count rows twice.
+  std::vector<CollectionHealth> collections = cluster.collections;
+  std::erase_if(collections, std::mem_fn(&CollectionHealth::is_alias));
+  WriteCollectionMetrics(collections, writer);
+  WriteRecallMetrics(collections, writer);
+  WriteJobMetrics(collections, writer);
 }
 
 }  // namespace

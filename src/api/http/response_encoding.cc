@@ -126,6 +126,11 @@ void AppendRows(std::string& body, const RowBatch& rows, bool is_base64) {
   });
 }
 
+void AppendCollectionId(std::string& body, CollectionId collection_id) {
+  Append(body, R"(,"collection_id":")", FormatCollectionId(collection_id),
+         "\"");
+}
+
 void AppendSearchResult(std::string& body, const SearchResult& result,
                         Duration server_time) {
   Append(body, R"({"hits":)");
@@ -142,6 +147,7 @@ void AppendSearchResult(std::string& body, const SearchResult& result,
          R"(,"missing_segment_ids":)");
   AppendArray(body, missing_ids.size(),
               [&](size_t i) { Append(body, "\"", missing_ids[i], "\""); });
+  AppendCollectionId(body, result.collection_id);
   const SearchStats& stats = result.stats;
   Append(body, R"(,"snapshot_version":")", result.snapshot_version);
   Append(body, R"(","routing":")",
@@ -161,7 +167,7 @@ void AppendSearchResult(std::string& body, const SearchResult& result,
 }
 
 size_t EstimateEncodedBytes(const SearchResult& result) {
-  constexpr size_t kBytesBesideHits = 320;
+  constexpr size_t kBytesBesideHits = 360;
   constexpr size_t kBytesPerHit = 56;
   return kBytesBesideHits + (result.hits.size() * kBytesPerHit);
 }
@@ -383,9 +389,10 @@ std::string EncodeSearchResults(std::span<const SearchResult> results,
   return body;
 }
 
-std::string EncodeRows(const RowBatch& rows, bool is_base64) {
+std::string EncodeRows(const StoredRows& rows, bool is_base64) {
   std::string body = R"({"rows":)";
   AppendRows(body, rows, is_base64);
+  AppendCollectionId(body, rows.collection_id);
   body += '}';
   return body;
 }
@@ -396,14 +403,16 @@ std::string EncodeScanPage(const ScanPage& page, bool is_base64) {
   if (page.next_after_id.has_value()) {
     Append(body, R"(,"next_after_id":")", *page.next_after_id, "\"");
   }
+  AppendCollectionId(body, page.collection_id);
   Append(body, R"(,"snapshot_version":")", page.snapshot_version, R"("})");
   return body;
 }
 
 std::string EncodeRowCount(const RowCount& count) {
   std::string body;
-  Append(body, R"({"row_count":)", count.row_count, R"(,"snapshot_version":")",
-         count.snapshot_version, R"("})");
+  Append(body, R"({"row_count":)", count.row_count);
+  AppendCollectionId(body, count.collection_id);
+  Append(body, R"(,"snapshot_version":")", count.snapshot_version, R"("})");
   return body;
 }
 

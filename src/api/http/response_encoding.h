@@ -25,7 +25,7 @@ std::string EncodeSearchResults(std::span<const SearchResult> results,
                                 Duration server_time);
 
 // Prints each component so that it is exact as a float32 and as a float64.
-std::string EncodeRows(const RowBatch& rows, bool is_base64);
+std::string EncodeRows(const StoredRows& rows, bool is_base64);
 
 std::string EncodeScanPage(const ScanPage& page, bool is_base64);
 std::string EncodeRowCount(const RowCount& count);

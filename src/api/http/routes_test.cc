@@ -37,10 +37,12 @@ TEST_F(RoutesTest, EncodesSearchResults) {
   const SearchResult result{.hits = {{~RowId{0}, 0.1 + 0.2}, {7, 4}},
                             .missing_segment_ids = {3, 4},
                             .snapshot_version = 812,
-                            .stats = {1, 2, 3, 4, 5, 6, true}};
+                            .stats = {1, 2, 3, 4, 5, 6, true},
+                            .collection_id = 0xab};
   const std::string expected =
       R"({"hits":[{"id":"18446744073709551615","distance":0.30000000000000004},)"
       R"({"id":"7","distance":4.0}],"partial":true,"missing_segment_ids":["3","4"],)"
+      R"("collection_id":"00000000000000ab",)"
       R"("snapshot_version":"812","routing":"shared","stats":{"nprobe":1,)"
       R"("routing_count":2,"segment_count":3,"worker_count":4,)"
       R"("scanned_row_count":5,"tail_row_count":6,)"
@@ -56,11 +58,13 @@ TEST_F(RoutesTest, EncodesSearchResults) {
 
 TEST_F(RoutesTest, PrintsStoredVectorsExactly) {
   EXPECT_CALL(service_, GetRows("c", ElementsAre(5, 6)))
-      .WillOnce(Yield(RowBatch{4, {5}, {0.1F, -0.0F, 1e-45F, 0x1p100F}}));
+      .WillOnce(
+          Yield(StoredRows{{4, {5}, {0.1F, -0.0F, 1e-45F, 0x1p100F}}, 1}));
   EXPECT_EQ(
       Call("POST", "get", R"({"ids":[5,"6"]})").body,
       R"({"rows":[{"id":"5","vector":[0.10000000149011612,-0.0,)"
-      R"(1.401298464324817e-45,1.2676506002282294e+30],"attributes":{}}]})");
+      R"(1.401298464324817e-45,1.2676506002282294e+30],"attributes":{}}],)"
+      R"("collection_id":"0000000000000001"})");
 }
 
 TEST_F(RoutesTest, PassesWritesWithTheirIdentity) {

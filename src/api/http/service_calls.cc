@@ -349,7 +349,7 @@ BoundCall BindGet(CallArguments arguments) {
        ids = std::move(request.ids)](Service& service) mutable {
         return service.GetRows(std::move(name), std::move(ids));
       },
-      [is_base64 = request.is_base64](const RowBatch& rows) {
+      [is_base64 = request.is_base64](const StoredRows& rows) {
         return EncodeRows(rows, is_base64);
       });
 }

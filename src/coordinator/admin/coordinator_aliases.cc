@@ -27,6 +27,14 @@ const std::string& GetTarget(const Snapshot& alias_snapshot) {
   return alias_snapshot.manifest->settings().alias_target();
 }
 
+absl::Status MakeDroppedTargetError(const std::string& alias,
+                                    const Snapshot& alias_snapshot) {
+  return absl::NotFoundError(
+      absl::StrFormat("alias '%s' names collection '%s', which was dropped; "
+                      "set the alias again",
+                      alias, GetTarget(alias_snapshot)));
+}
+
 absl::StatusOr<std::optional<EntryHandle>> ParseAliasSession(
     const std::optional<std::string>& session_id) {
   if (!session_id.has_value()) return std::nullopt;
@@ -64,9 +72,36 @@ Service::Result<Snapshot> Coordinator::ReadAlias(const std::string& alias,
   }
 }
 
+CollectionId Coordinator::FindAliasTargetId(
+    const proto::CollectionSettings& settings) const {
+  if (settings.alias_target_id() != 0) return settings.alias_target_id();
+  // Release 0.4.0 stored only the name, which one collection had at the
+  // upgrade.
+  for (const auto& [id, entry] : directory_.GetView()->collections) {
+    if (entry.name() == settings.alias_target() && !entry.is_aliased_by_id() &&
+        entry.initial_settings().alias_target().empty()) {
+      return id;
+    }
+  }
+  return 0;
+}
+
+Service::Result<CollectionId> Coordinator::ResolveAliasTargetId(
+    const Snapshot& alias_snapshot, MonotonicTime deadline) {
+  const proto::CollectionSettings& settings =
+      alias_snapshot.manifest->settings();
+  if (settings.alias_target_id() == 0) {
+    const absl::Status lookup =
+        (co_await registry_.ResolveName(settings.alias_target(), deadline))
+            .status();
+    if (!absl::IsNotFound(lookup)) SIVF_CO_RETURN_IF_ERROR(lookup);
+  }
+  co_return FindAliasTargetId(settings);
+}
+
 Service::Result<Coordinator::CollectionPointer> Coordinator::FollowAlias(
     const std::string& name, MonotonicTime deadline) {
-  std::optional<std::string> missing_target;
+  std::optional<CollectionId> dropped_id;
   while (true) {
     SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer entry,
                              co_await registry_.ResolveName(name, deadline));
@@ -75,47 +110,70 @@ Service::Result<Coordinator::CollectionPointer> Coordinator::FollowAlias(
         co_await ReadAlias(name, deadline);
     if (absl::IsNotFound(snapshot.status())) continue;
     SIVF_CO_RETURN_IF_ERROR(snapshot.status());
-    const std::string& target_name = GetTarget(*snapshot);
-    if (missing_target == target_name) {
-      co_return absl::NotFoundError(absl::StrFormat(
-          "alias '%s' names collection '%s', which does not exist", name,
-          target_name));
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const CollectionId target_id,
+        co_await ResolveAliasTargetId(*snapshot, deadline));
+    if (dropped_id == target_id)
+      co_return MakeDroppedTargetError(name, *snapshot);
+    if (target_id != 0) {
+      absl::StatusOr<CollectionPointer> target =
+          co_await registry_.ResolveId(target_id, deadline);
+      if (target.ok() ? !(*target)->GetLatestSnapshot().manifest->is_dropped()
+                      : !absl::IsNotFound(target.status())) {
+        co_return target;
+      }
     }
-    absl::StatusOr<CollectionPointer> target =
-        co_await registry_.ResolveName(target_name, deadline);
-    // The alias may have changed, and the collection been dropped, meanwhile.
-    if (target.ok() ? (*target)->IsAlias()
-                    : absl::IsNotFound(target.status())) {
-      missing_target = target_name;
-      continue;
-    }
-    co_return target;
+    // The alias may have been switched before that drop.
+    dropped_id = target_id;
   }
 }
 
 Task<absl::Status> Coordinator::DropNamedCollection(
     std::string name, std::optional<CollectionId> expected_id) {
   const MonotonicTime deadline = GetRequestDeadline();
-  const auto& collections = registry_.GetCollections();
   absl::Status status =
       co_await registry_.DropByName(name, expected_id, deadline);
+  if (!absl::IsNotFound(status)) co_return status;
   // DropByName has refreshed the catalog.
-  if (!absl::IsNotFound(status) ||
-      std::ranges::none_of(collections, [&](const auto& entry) {
+  if (std::ranges::any_of(registry_.GetCollections(), [&](const auto& entry) {
         return entry.second->IsAlias() && entry.second->GetName() == name;
       })) {
-    co_return status;
+    const absl::StatusOr<CollectionPointer> target =
+        co_await FollowAlias(name, deadline);
+    if (!target.ok()) {
+      status = target.status();
+    } else if (expected_id.value_or((*target)->GetId()) == (*target)->GetId()) {
+      status = co_await registry_.DropByName((*target)->GetName(),
+                                             (*target)->GetId(), deadline);
+    }
   }
-  SIVF_CO_ASSIGN_OR_RETURN(const Snapshot alias,
-                           co_await ReadAlias(name, deadline));
-  status =
-      co_await registry_.DropByName(GetTarget(alias), expected_id, deadline);
-  // To a client that repeats a drop, NotFound would acknowledge it.
-  if (absl::IsNotFound(status) && expected_id.has_value() &&
-      collections.contains(*expected_id)) {
-    co_return MakeOutdatedSessionError(name);
+  if (!absl::IsNotFound(status) || !expected_id.has_value()) co_return status;
+  co_return co_await AnswerUnmatchedDrop(name, *expected_id, status, deadline);
+}
+
+Task<absl::Status> Coordinator::AnswerUnmatchedDrop(const std::string& name,
+                                                    CollectionId id,
+                                                    absl::Status not_found,
+                                                    MonotonicTime deadline) {
+  const auto& collections = registry_.GetCollections();
+  if (const auto found = collections.find(id); found != collections.end()) {
+    const CollectionPointer collection = found->second;
+    const absl::Status freshness =
+        (co_await collection->GetFreshSnapshot(deadline)).status();
+    if (!collection->IsClosed() &&
+        !collection->GetLatestSnapshot().manifest->is_dropped()) {
+      co_return freshness.ok() ? MakeOutdatedSessionError(name)
+                               : absl::UnavailableError(freshness.message());
+    }
+    // Completes the interrupted drop.
+    const absl::Status lookup =
+        (co_await registry_.ResolveName(collection->GetName(), deadline))
+            .status();
+    if (!absl::IsNotFound(lookup)) SIVF_CO_RETURN_IF_ERROR(lookup);
   }
-  co_return status;
+  SIVF_CO_RETURN_IF_ERROR(
+      co_await directory_.GetCatalog().WaitUntilDropsAreDurable(deadline));
+  co_return not_found;
 }
 
 std::optional<CollectionId> Coordinator::FindFormerCollectionId(
@@ -184,6 +242,7 @@ Service::Result<AliasDescription> Coordinator::SetAlias(
     proto::CollectionSettings settings;
     settings.set_dimension(1);
     settings.set_alias_target(alias.collection_name);
+    settings.set_alias_target_id(target->GetId());
     std::optional<uint64_t> creation_id;
     if (session.has_value()) creation_id = session->index;
     const std::string no_restore_token;
@@ -215,6 +274,7 @@ Service::Result<AliasDescription> Coordinator::SetAlias(
   SIVF_CO_RETURN_IF_ERROR(log.status());
   proto::Command command;
   command.mutable_update_settings()->set_alias_target(alias.collection_name);
+  command.mutable_update_settings()->set_alias_target_id(target->GetId());
   if (session.has_value()) {
     command.set_session_id(session->index);
     command.set_sequence_number(1);

@@ -188,6 +188,7 @@ Service::Result<proto::CatalogEntry> Coordinator::AddCatalogEntry(
       planned->set_restore_token(restore_token);
       planned->set_starts_restoring(!restore_token.empty());
       planned->set_has_restore_record(!restore_token.empty());
+      planned->set_is_aliased_by_id(true);
     }
     return planned;
   };
@@ -369,10 +370,20 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
   cluster.zone_warnings = ListZoneWarnings(*view);
   const ZoneMap worker_zones(*view, &Member::AcceptsSegments);
   const ZoneMap log_zones(*view, &Member::AcceptsLogs);
-  for (const auto& [id, collection] : registry_.GetCollections()) {
-    const Snapshot& snapshot = collection->GetLatestSnapshot();
+  const auto& collections = registry_.GetCollections();
+  for (const auto& [id, collection] : collections) {
+    const auto target = collections.find(
+        collection->IsAlias()
+            ? FindAliasTargetId(
+                  collection->GetLatestSnapshot().manifest->settings())
+            : id);
+    const Collection& row_source =
+        target == collections.end() ? *collection : *target->second;
+    const Snapshot& snapshot = row_source.GetLatestSnapshot();
     const LogStatus log = collection->GetLog().GetStatus();
-    const absl::Status readiness = CheckCollectionReadiness(*collection);
+    absl::Status readiness = CheckCollectionReadiness(*collection);
+    if (collection->IsAlias())
+      readiness.Update(CheckCollectionReadiness(row_source));
     cluster.collections.push_back(
         {.name = collection->GetName(),
          .log_node_ids = log.replica_node_ids,
@@ -380,7 +391,8 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
          .tail_row_count = snapshot.tail.GetRowCount(),
          .change_count = snapshot.changes.CountChanges(0),
          .waiting_reason = readiness.ok() ? log.waiting_reason
-                                          : std::string(readiness.message())});
+                                          : std::string(readiness.message()),
+         .is_alias = collection->IsAlias()});
     cluster.collections.back().recall =
         recall_sampler_.GetMeasuredRecall(snapshot);
     for (const proto::Job& job : snapshot.manifest->jobs()) {
@@ -423,6 +435,10 @@ Service::Result<std::string> Coordinator::CreateEntryHandle(
   proto::AliasUse alias_use = proto::ALIAS_NONE;
   const auto propose = [&](const CollectionPointer& collection) {
     handle.collection_id = collection->GetId();
+    if (command.has_submit_job()) {
+      command.mutable_submit_job()->mutable_job()->set_alias(
+          alias_use == proto::ALIAS_NONE ? "" : name);
+    }
     if (!identity.has_value()) return collection->Propose(command, deadline);
     if (const auto former_id =
             FindFormerCollectionId(*collection, alias_use, identity)) {

@@ -26,7 +26,7 @@ Service::Result<CollectionIdentity> ConfirmCollectionId(
     co_return absl::NotFoundError(
         absl::StrFormat("collection '%s' was dropped", collection.GetName()));
   }
-  co_return CollectionIdentity{absl::StrFormat("%016x", collection.GetId()),
+  co_return CollectionIdentity{FormatCollectionId(collection.GetId()),
                                snapshot.manifest->settings()};
 }
 

@@ -39,7 +39,9 @@ JobDescription MakeJobDescription(const Collection& collection,
           .state = absl::AsciiStrToLower(proto::Job::State_Name(job.state())),
           .progress = job.progress(),
           .error = {static_cast<absl::StatusCode>(job.error_code()),
-                    job.error_message()}};
+                    job.error_message()},
+          .collection_id = collection.GetId(),
+          .alias = job.alias()};
 }
 
 // Names the job that a repeated request can replace. `sivf restore` reads the

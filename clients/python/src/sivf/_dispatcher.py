@@ -258,6 +258,8 @@ class Dispatcher:
         candidates = [url for url in self.endpoints if url not in errors] or self.endpoints
         if included := [url for url in candidates if end_times[url] <= now]:
             included = [url for url in included if url in self._coordinators] or included
+            if errors and not errors.keys() >= set(included):
+                return _find_next_endpoint(self.endpoints, next(iter(errors)), included)
             return included[next(self._request_counter) % len(included)]
         return min(candidates, key=end_times.__getitem__)
 
@@ -268,6 +270,20 @@ class Dispatcher:
             return endpoint
         replacement = self._select_endpoint(errors)
         return replacement if self._exclusion_end_times[replacement] <= now else endpoint
+
+
+def _find_next_endpoint(endpoints: list[str], failed_endpoint: str, candidates: list[str]) -> str:
+    """Returns the first candidate in strides from `failed_endpoint`.
+
+    Neighbors in `endpoints` tend to share a zone. A stride near the golden section spreads any
+    number of attempts evenly, and one that is coprime to the length reaches every endpoint.
+    """
+    count = len(endpoints)
+    strides = (stride for stride in range(1, count + 1) if math.gcd(stride, count) == 1)
+    stride = min(strides, key=lambda stride: abs(stride / count - 0.382))
+    start = endpoints.index(failed_endpoint) if failed_endpoint in endpoints else 0
+    order = (endpoints[(start + step * stride) % count] for step in range(1, count + 1))
+    return next((endpoint for endpoint in order if endpoint in candidates), candidates[0])
 
 
 def _create_ssl_context(ca_file: str | Path | None) -> ssl.SSLContext:

@@ -85,6 +85,7 @@ def decode_search_result(fields: Mapping[str, Any]) -> SearchResult:
         snapshot_version=int(fields["snapshot_version"]),
         routing=fields["routing"],
         stats=fields["stats"],
+        collection_id=fields["collection_id"],
     )
 
 
@@ -97,7 +98,9 @@ def decode_scan_page(fields: Mapping[str, Any]) -> ScanPage:
     rows = concatenate_rows([decode_rows(fields["rows"])])
     next_after_id = int(fields["next_after_id"]) if "next_after_id" in fields else None
     version = int(fields["snapshot_version"])
-    return ScanPage(rows.ids, rows.vectors, rows.attributes, next_after_id, version)
+    return ScanPage(
+        rows.ids, rows.vectors, rows.attributes, next_after_id, version, fields["collection_id"]
+    )
 
 
 def concatenate_rows(batches: Sequence[Rows]) -> Rows:

@@ -4,7 +4,7 @@ import itertools
 import math
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import Any, SupportsIndex, Unpack, cast
+from typing import Any, SupportsIndex, TypeVar, Unpack, cast
 
 from sivf import _encoding as encoding
 from sivf import _validation as validation
@@ -16,6 +16,7 @@ from sivf.errors import (
     InvalidArgumentError,
     NotFoundError,
     SivfError,
+    UnavailableError,
     decode_error,
 )
 from sivf.types import (
@@ -43,9 +44,13 @@ DEFAULT_SEARCH_TIMEOUT_MS = 1000
 DEFAULT_BATCH_SEARCH_TIMEOUT_MS = 10_000
 JOB_POLL_INTERVAL_MS = 1000
 MAX_SESSIONS_PER_WRITE = 4
+MAX_ATTEMPTS_PER_SPLIT_READ = 4
 ALIASES_PATH = "/v1/aliases"
 # Ends the message after which no attempt of a write through an alias was or will be applied.
-FENCED_SESSION_SUFFIX = f"the alias names now; {INVALID_SESSION_SUFFIX}"
+FENCED_SESSION_SUFFIX = f"another collection than that of session_id; {INVALID_SESSION_SUFFIX}"
+
+Batch = TypeVar("Batch")
+T = TypeVar("T")
 
 
 class ClusterOperations:
@@ -91,6 +96,8 @@ class ClusterOperations:
 
     def delete_alias(self, alias: str) -> Operation[None]:
         """Keeps the collection. Raises NotFoundError if the alias does not exist."""
+        # Unlike that of a collection, the session also opens for an absent name.
+        yield from self.get_alias(alias)
         yield from self._delete_in_session(validation.make_collection_path(alias, ALIASES_PATH))
 
     def list_aliases(self) -> Operation[dict[str, str]]:
@@ -258,13 +265,12 @@ class CollectionOperations:
 
     def get(self, ids: Ids) -> Operation[Rows]:
         """Returns the rows that exist, in the order of `ids`."""
-        id_batches = _split_ids(ids, MAX_IDS_PER_GET)
-        collection_id = (yield from self._get_collection_id()) if len(id_batches) > 1 else None
-        batches = []
-        for batch in id_batches:
+
+        def read_batch(batch: list[int]) -> Operation[tuple[str, Rows]]:
             response = yield from self._post("get", {"ids": batch, "vector_encoding": "base64"})
-            batches.append(encoding.decode_rows(response["rows"]))
-        yield from self._check_collection_id(collection_id)
+            return response["collection_id"], encoding.decode_rows(response["rows"])
+
+        batches = yield from self._read_batches(read_batch, _split_ids(ids, MAX_IDS_PER_GET))
         return encoding.concatenate_rows(batches)
 
     def count(self, filter: Filter | None = None) -> Operation[int]:
@@ -314,15 +320,16 @@ class CollectionOperations:
         skips_hits = "group_by" in fields or "search_after" in fields
         max_hit_count = MAX_SELECTED_HITS_PER_REQUEST if skips_hits else MAX_HITS_PER_REQUEST
         batch_size = int(max(1, min(MAX_QUERIES_PER_REQUEST, max_hit_count / hit_count)))
-        results: list[SearchResult] = []
-        collection_id = (yield from self._get_collection_id()) if len(matrix) > batch_size else None
-        for begin in range(0, len(matrix), batch_size):
+
+        def read_batch(begin: int) -> Operation[tuple[str, list[SearchResult]]]:
             queries = list(map(encoding.encode_vector, matrix[begin : begin + batch_size]))
-            fields |= {"vectors": queries, "k": k}
-            response = yield from self._post("search_batch", fields, _get_server_timeout_s(fields))
-            results += map(encoding.decode_search_result, response["results"])
-        yield from self._check_collection_id(collection_id)
-        return results
+            body = fields | {"vectors": queries, "k": k}
+            response = yield from self._post("search_batch", body, _get_server_timeout_s(fields))
+            results = list(map(encoding.decode_search_result, response["results"]))
+            return results[0].collection_id, results
+
+        batches = yield from self._read_batches(read_batch, range(0, len(matrix), batch_size))
+        return list(itertools.chain.from_iterable(batches))
 
     def open_import(self) -> Operation[str]:
         """Returns a job for `ImportOptions.job_id`. Every later write ranks above its rows.
@@ -362,12 +369,30 @@ class CollectionOperations:
     def _get_identity(self) -> Operation[dict[str, Any]]:
         return dict((yield from self._dispatcher.call("GET", f"{self._path}/id")))
 
-    def _check_collection_id(self, expected_id: str | None) -> Operation[None]:
-        """IDs are never reused, so all reads between two equal IDs are of one collection."""
-        if expected_id is None:
-            return
-        if (yield from self._get_collection_id()) != expected_id:
-            raise NotFoundError(f"collection '{self._name}' was dropped during the call")
+    def _read_batches(
+        self, read_batch: Callable[[Batch], Operation[tuple[str, T]]], batches: Sequence[Batch]
+    ) -> Operation[list[T]]:
+        """Returns results of one collection, whose ID `read_batch` returns with each result."""
+        for _ in range(MAX_ATTEMPTS_PER_SPLIT_READ):
+            results: list[T] = []
+            collection_ids = set()
+            for batch in batches:
+                collection_id, result = yield from read_batch(batch)
+                collection_ids.add(collection_id)
+                if len(collection_ids) > 1:
+                    break
+                results.append(result)
+            else:
+                return results
+            try:
+                yield from ClusterOperations(self._dispatcher).get_alias(self._name)
+            except NotFoundError:
+                message = f"collection '{self._name}' was dropped during the call"
+                raise NotFoundError(message) from None
+        raise UnavailableError(
+            f"alias '{self._name}' was switched during each of {MAX_ATTEMPTS_PER_SPLIT_READ}"
+            " attempts of the call"
+        )
 
     def _run_job(self, action: str, fields: Mapping[str, object]) -> Operation[None]:
         path = f"{self._path}/{action}"

@@ -13,7 +13,7 @@ from sivf._encoding import MAX_ROWS_PER_REQUEST
 from sivf._filters import convert_filter
 from sivf._validation import convert_path
 from sivf.client import Collection
-from sivf.errors import AlreadyExistsError, UnavailableError
+from sivf.errors import AlreadyExistsError, NotFoundError, UnavailableError
 from sivf.importer.export_description import ExportDescription
 from sivf.types import AttributeType, Filter, ScanPage
 
@@ -90,13 +90,15 @@ def _write_rows(
         file, schema, use_dictionary=keyword_columns, write_page_checksum=True
     ) as writer:
         for page in _read_pages(collection, clause, page_rows):
+            if page.collection_id != collection_id:
+                raise NotFoundError(
+                    f"the collection was dropped, or the alias '{collection.name}' was switched,"
+                    " during the export; repeat it"
+                )
             if len(page.ids) > 0:
-                # Detects a switch of the alias, or a new collection of the same name.
-                run_operation(operations._check_collection_id(collection_id))
                 writer.write_table(_convert_page(page, description, schema))
             row_count += len(page.ids)
             report_page_rows(len(page.ids))
-    run_operation(operations._check_collection_id(collection_id))
     return row_count
 
 

@@ -137,6 +137,7 @@ class SearchResult:
     snapshot_version: int
     routing: Literal["shared", "per_segment"]
     stats: SearchStats
+    collection_id: str = ""  # Changes with a switch of the alias, or a new collection.
 
     def get_cursor(self) -> HitCursor:
         """Returns `search_after` for the next page. Raises IndexError if there is no hit."""
@@ -158,3 +159,4 @@ class ScanPage(Rows):
 
     next_after_id: int | None  # None on the last page.
     snapshot_version: int
+    collection_id: str = ""  # As in SearchResult.
