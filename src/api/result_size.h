@@ -24,6 +24,10 @@ inline size_t CountResultValues(const RowBatch& rows) {
   return rows.values.size() + CountAttributeValues(rows.attribute_records);
 }
 
+inline size_t CountResultValues(const StoredRows& rows) {
+  return CountResultValues(static_cast<const RowBatch&>(rows));
+}
+
 inline size_t CountResultValues(const ScanPage& page) {
   return page.rows.ids.size() + CountResultValues(page.rows);
 }
@@ -60,7 +64,7 @@ bool IsLargeResult(const absl::StatusOr<T>& result) {
 template <typename T>
 size_t EstimateRefusableBytes(const absl::StatusOr<T>& result) {
   constexpr bool kIsRows =
-      std::is_same_v<T, RowBatch> || std::is_same_v<T, ScanPage>;
+      std::is_base_of_v<RowBatch, T> || std::is_same_v<T, ScanPage>;
   constexpr bool kIsHits = std::is_same_v<T, std::vector<SearchResult>>;
   constexpr size_t kBytesPerValue = kIsRows ? 16 : 64;
   return (kIsRows || kIsHits) && IsLargeResult(result)

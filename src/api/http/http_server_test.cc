@@ -440,7 +440,8 @@ TEST(HttpServerTest, SlowCallOutlastsTheTransferTimeoutAndAClosedPeer) {
   RawConnection(node).Send(kRequest);
   const Response response = RawConnection(node).Exchange(kRequest);
   EXPECT_GT(response.body().size(), 4'000'000);
-  EXPECT_TRUE(response.body().ends_with(R"(0.0],"attributes":{}}]})"));
+  EXPECT_TRUE(response.body().ends_with(
+      R"(0.0],"attributes":{}}],"collection_id":"0000000000000000"})"));
 }
 
 TEST(HttpServerTest, ReportsAnUnusableAddress) {
