@@ -581,17 +581,26 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 ### Other
 
 [abort-above-1024-cpus](bug-abort-above-1024-cpus.md),
+[alias-follows-recreated-collection](bug-alias-follows-recreated-collection.md),
+[alias-is-reported-as-healthy](bug-alias-is-reported-as-healthy.md),
+[alias-switch-fails-job-of-limited-key](bug-alias-switch-fails-job-of-limited-key.md),
+[avx2-without-f16c](bug-avx2-without-f16c.md),
 [certificate-keeps-final-dot](bug-certificate-keeps-final-dot.md),
+[clients-give-up-in-lost-zone](bug-clients-give-up-in-lost-zone.md),
 [command-sends-key-in-cleartext](bug-command-sends-key-in-cleartext.md),
+[command-stops-at-invalid-certificate](bug-command-stops-at-invalid-certificate.md),
 [commands-ignore-failed-output](bug-commands-ignore-failed-output.md),
 [commands-silent-endpoint](bug-commands-silent-endpoint.md),
 [concurrent-first-writes](bug-concurrent-first-writes.md),
 [cross-site-requests](bug-cross-site-requests.md),
+[dashboard-is-empty-with-limited-key](bug-dashboard-is-empty-with-limited-key.md),
 [delayed-attempt-reverts-later-change](bug-delayed-attempt-reverts-later-change.md),
 [down-ignores-renamed-directory](bug-down-ignores-renamed-directory.md),
 [export-replays-from-later-settings](bug-export-replays-from-later-settings.md),
+[false-outcomes-through-aliases](bug-false-outcomes-through-aliases.md),
 [fraction-in-integer-attribute](bug-fraction-in-integer-attribute.md),
 [grpc-absent-sequence-number](bug-grpc-absent-sequence-number.md),
+[key-file-edits](bug-key-file-edits.md),
 [keyless-clients-displace-others](bug-keyless-clients-displace-others.md),
 [lagging-node-answers-400](bug-lagging-node-answers-400.md),
 [long-trailer-aborts-node](bug-long-trailer-aborts-node.md),
@@ -599,8 +608,11 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [new-host-accepts-revoked-key](bug-new-host-accepts-revoked-key.md),
 [non-utf8-zone-hides-node](bug-non-utf8-zone-hides-node.md),
 [outage-test-kills-members-in-turn](bug-outage-test-kills-members-in-turn.md),
+[printed-distance-is-no-cursor](bug-printed-distance-is-no-cursor.md),
 [resolver-state-leaks-at-exit](bug-resolver-state-leaks-at-exit.md),
 [retry-acts-on-recreated-collection](bug-retry-acts-on-recreated-collection.md),
 [silent-first-address](bug-silent-first-address.md),
 [simulation-seeds-stall](bug-simulation-seeds-stall.md),
-[tls-absolute-host-names](bug-tls-absolute-host-names.md)
+[split-read-mixes-aliased-collections](bug-split-read-mixes-aliased-collections.md),
+[tls-absolute-host-names](bug-tls-absolute-host-names.md),
+[up-waits-for-exited-etcd-member](bug-up-waits-for-exited-etcd-member.md)

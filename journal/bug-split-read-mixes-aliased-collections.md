@@ -11,4 +11,6 @@ the call, up to four times; a drop and an export still fail. Responses of writes
 
 **Cost.** 35 bytes per response or search result. A split read sends two requests fewer, and an export one fewer per page.
 
+**A mistake.** The new result type of `/get` fell to the default overload of the response budget, so large gets were not counted. Two tests of `api_test` showed it.
+
 **Tests.** `test_split_read_through_a_switched_alias_has_one_collection` and `test_each_read_names_the_collection_that_answered`.
