@@ -16,14 +16,18 @@
 
 **Fix.** A verdict is void once the class's level without audits changes, and the audits are judged again. `miss_factor` compares with that level too.
 
-A level rises only after a violation: a mean miss above the permitted one by three standard errors from 8 audits on, by one from 256 on, or at all at 2,048. The last rule keeps a small deficit from lasting.
-The new level is fitted with the weights that showed the violation. The upper bound applies only during the next 512 audits, to confirm that level.
+A level rises after a violation: a mean miss above the permitted one by three standard errors from 8 audits on, by one from 256 on, or at all at 2,048. The last rule keeps a small deficit from lasting.
+The new level is fitted with the weights that showed the violation. The upper bound applies during the next 512 audits, to confirm that level.
+One raise on uncertainty remains: the first 512 audits of a class must exclude 1.2 times the permitted miss. With `k` = 1, that needs a measured recall of about 0.964.
 
-**What failed.** Ending that confirmation once 512 audits were retained left a miss of 0.0504 in 2 of 20 runs of `AuditsOfAnOverloadedNodeRestoreALowRecall`: a violation's audits can include older ones, which understate the level.
+**What failed.** Without that exception, `test_audits_restore_the_recall_of_new_views_of_items_within_a_minute` failed on 320,000 rows in some runs. Its recall@1 starts at 0.943, which 600 audits cannot tell from 0.95, so the former rule had passed it by uncertainty.
+Restoring such a recall within a minute and raising only on evidence exclude each other, and the recall has priority.
 
-**Cost.** A deficit of less than a standard error is corrected only after up to 2,048 audits.
+Ending that confirmation once 512 audits were retained left a miss of 0.0504 in 2 of 20 runs of `AuditsOfAnOverloadedNodeRestoreALowRecall`: a violation's audits can include older ones, which understate the level.
 
-**Tests.** `RecallPolicyTest.AuditsBeforeACalibrationDoNotUndoIt`, `UncertaintyDoesNotRaiseALevelJustAboveTheTarget` and `CorrectsARecallJustBelowTheTarget`; `EffortLevelsTest.ConfirmedHeadroomIsNoMissFactor`.
+**Cost.** A deficit of less than a standard error that begins after the first 512 audits is corrected only after up to 2,048.
+
+**Tests.** `RecallPolicyTest.AuditsBeforeACalibrationDoNotUndoIt`, `UncertaintyDoesNotRaiseALevelJustAboveTheTarget`, `CorrectsARecallJustBelowTheTarget` and `FirstAuditsOfKOneCorrectADeficitThatTheyCannotProve`; `EffortLevelsTest.ConfirmedHeadroomIsNoMissFactor`.
 In the original reproduction, searches now scan 65 lists after the calibration.
 
 `test_means_of_offset_rows_reach_target_recall_from_the_first_query` again requires a mean of 0.95. It had been relaxed by three standard errors.

@@ -17,6 +17,9 @@ namespace {
 // this bound of its miss is permitted.
 constexpr size_t kConfirmingAuditCount = 2 * ClassAudits::kMinAuditCount;
 constexpr double kConfirmedErrorCount = 2;
+// The audits of a minute cannot show a recall@1 that is 0.01 too low. So the
+// first ones of a class must exclude this multiple of the permitted miss.
+constexpr double kFirstMissFactor = 1.2;
 // A new level has a stricter bound, so that it lasts.
 constexpr double kNewErrorCount = 3;
 constexpr double kNewMissShare = 0.9;
@@ -114,10 +117,12 @@ std::optional<ClassAudits::Verdict> ClassAudits::JudgeLevel(EffortLevel level) {
     }
     return Verdict{std::max(level, fit_level(trials_)), false};
   }
-  if (confirming_audit_count_ > 0) {
+  if (confirming_audit_count_ > 0 || trials_.size() < kMinDecreaseCount) {
     const std::vector<LevelTrial> limited =
         LimitWeights(trials_, kMinAuditCount);
-    if (ExceedsPermittedMiss(limited, level, kConfirmedErrorCount)) {
+    const double factor = confirming_audit_count_ > 0 ? 1 : kFirstMissFactor;
+    if (MissBound(limited, kConfirmedErrorCount).GetMiss(level) >
+        factor * permitted_miss_) {
       return Verdict{std::max(level, fit_level(limited)), true};
     }
   }

@@ -198,6 +198,18 @@ TEST(RecallPolicyTest, CorrectsARecallJustBelowTheTarget) {
   }
 }
 
+TEST(RecallPolicyTest, FirstAuditsOfKOneCorrectADeficitThatTheyCannotProve) {
+  constexpr Traffic kTraffic{0.06};
+  constexpr uint64_t kSeedCount = 40;
+  size_t uncorrected_count = 0;
+  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    AuditedCollection collection(seed);
+    collection.RunAudits(500, kTraffic);
+    uncorrected_count += collection.GetLevel() == kCalibratedLevel ? 1 : 0;
+  }
+  EXPECT_LE(uncorrected_count, kSeedCount / 20);
+}
+
 TEST(RecallPolicyTest, AuditsBeforeACalibrationDoNotUndoIt) {
   AuditedCollection collection;
   const proto::Calibration calibration = collection.manifest.calibration();
