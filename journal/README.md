@@ -562,6 +562,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [grpc-arrays-exceed-memory](bug-grpc-arrays-exceed-memory.md),
 [identical-rows-stall-searches](bug-identical-rows-stall-searches.md),
 [large-upsert-needs-segments](bug-large-upsert-needs-segments.md),
+[memory-refusal-precedes-fold](bug-memory-refusal-precedes-fold.md),
 [overlays-block-query-threads](bug-overlays-block-query-threads.md),
 [overwrites-exceed-memory-budget](bug-overwrites-exceed-memory-budget.md),
 [probes-refused-at-connection-limit](bug-probes-refused-at-connection-limit.md),

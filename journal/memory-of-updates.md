@@ -27,7 +27,7 @@ Only the chosen ones were built. The figures of the others are calculated.
 | Rows and record versions of the tail | The collection's tail | A flush, which a refusal requests, or a compaction |
 | Rows, versions and histories that only retained snapshots hold | The same | 5 s |
 | The growth that an admitted or arriving update by filter will cause | The same | Its application, or the flush |
-| Unfolded histories, with their overlays, beyond the size at which a fold is due | A blocked tail | That fold |
+| Unfolded histories, with their overlays, beyond the size at which a fold is due | A blocked tail | That fold, which a node [requests](bug-memory-refusal-precedes-fold.md) at half of the limit |
 
 A history below that size is proportional to the rows of the segments, and no work would free it, so counting it could refuse writes for good. The history that only an import retains is not counted,
 since its limit fails the import and never a write.

@@ -11,6 +11,7 @@
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
+#include "metadata/snapshot_memory.h"
 #include "metadata/state_limits.h"
 
 namespace sivf {
@@ -43,7 +44,8 @@ bool IsOverdue(const Snapshot& snapshot, LogIndex index) {
 // Returns the transactions that are overdue or lock an overdue segment.
 std::vector<LogIndex> FindBlockingTransactions(const Snapshot& snapshot) {
   std::vector<LogIndex> transaction_ids;
-  if (!IsOverdue(snapshot, 0) && !AreEditsOverdue(snapshot, 0)) {
+  if (!IsOverdue(snapshot, 0) && !AreEditsOverdue(snapshot, 0) &&
+      !IsFoldRequested(snapshot, 0, 0)) {
     return transaction_ids;
   }
   for (const proto::Transaction& transaction :
@@ -54,7 +56,11 @@ std::vector<LogIndex> FindBlockingTransactions(const Snapshot& snapshot) {
       index =
           std::min(index, FindSegment(*snapshot.manifest, id)->base_index());
     }
-    if (IsOverdue(snapshot, index) || AreEditsOverdue(snapshot, index)) {
+    // A flush and an import lock the tail. They cannot take smaller steps, so a
+    // request for memory waits for them.
+    if (IsOverdue(snapshot, index) || AreEditsOverdue(snapshot, index) ||
+        (!transaction.locks_tail() &&
+         IsFoldRequested(snapshot, index, index))) {
       transaction_ids.push_back(transaction.transaction_id());
     }
   }
@@ -133,16 +139,18 @@ Task<absl::Status> ChangeFolder::FoldNextSegments(Term& term) {
   if (inputs.empty()) inputs = SelectEditFoldInputs(snapshot, is_live);
   const auto is_overdue = [&](const proto::SegmentInfo& segment) {
     return IsOverdue(snapshot, segment.base_index()) ||
-           IsEditFoldUrgent(snapshot, segment);
+           IsEditFoldUrgent(snapshot, segment) ||
+           IsFoldRequested(snapshot, segment.base_index(),
+                           GetEditIndex(segment));
   };
-  // The default segment has the edit index 0.
-  if ((IsOverdue(snapshot, 0) || IsEditFoldUrgent(snapshot, {})) &&
-      SelectWorkers(term).ok()) {
+  // The default segment has the base index and the edit index 0.
+  if (is_overdue({}) && SelectWorkers(term).ok()) {
+    const std::vector<SegmentId> due_ids = GetSegmentIds(inputs);
     // Repair may be far off, so one live holder suffices now.
     for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
       if (is_overdue(segment) &&
           !IsSegmentLocked(*snapshot.manifest, segment.segment_id()) &&
-          !std::ranges::all_of(segment.node_ids(), is_live) &&
+          !std::ranges::binary_search(due_ids, segment.segment_id()) &&
           std::ranges::any_of(segment.node_ids(), is_live)) {
         inputs.push_back(segment);
       }

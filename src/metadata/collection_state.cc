@@ -313,6 +313,9 @@ absl::Status CollectionState::EditManifest(const proto::Command& command,
     case proto::Command::kReportRestart:
       manifest.set_restart_index(index_);
       break;
+    case proto::Command::kRequestFold:
+      manifest.set_fold_request_index(index_);
+      break;
     case proto::Command::kRequestFlush:
       manifest.set_flush_request_index(index_);
       break;

@@ -62,6 +62,15 @@ uint64_t EstimateOverdueHistoryBytes(const Snapshot& snapshot) {
               GetFoldEditBytes(snapshot.manifest)));
 }
 
+bool IsFoldRequested(const Snapshot& snapshot, LogIndex base_index,
+                     LogIndex edit_index) {
+  const LogIndex index = snapshot.manifest->fold_request_index();
+  return index != 0 && (snapshot.changes.CountChanges(base_index) >
+                            snapshot.changes.CountChanges(index) ||
+                        snapshot.edits.GetEditsAfter(edit_index).size() >
+                            snapshot.edits.GetEditsAfter(index).size());
+}
+
 uint64_t EstimateTailGrowth(const TailSnapshot& tail,
                             const proto::RowEdit& edit) {
   if (!edit.has_filter() || edit.patches().empty()) return 0;

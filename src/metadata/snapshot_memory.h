@@ -17,6 +17,11 @@ uint64_t EstimateUnsharedBytes(const Snapshot& snapshot, const Snapshot& later);
 // sizes at which a fold is due.
 uint64_t EstimateOverdueHistoryBytes(const Snapshot& snapshot);
 
+// Returns whether a RequestFold awaits rows that have absorbed the changes up
+// to `base_index` and the edits up to `edit_index`.
+bool IsFoldRequested(const Snapshot& snapshot, LogIndex base_index,
+                     LogIndex edit_index);
+
 // Returns the memory that `edit`, if it is an update by filter, adds to `tail`.
 // Evaluates the filter on a sample of the rows.
 uint64_t EstimateTailGrowth(const TailSnapshot& tail,

@@ -1,11 +1,14 @@
 // The memory and the work of updates, in a simulation.
 
 #include <algorithm>
+#include <numeric>
 #include <string>
 #include <vector>
 
 #include "attributes/test_support.h"
 #include "base/test_support.h"
+#include "metadata/manifest.h"
+#include "metadata/state_limits.h"
 #include "node/simulated_nodes.h"
 
 namespace sivf {
@@ -187,6 +190,38 @@ TEST_F(UpdateMemoryTest, RefusesUpdatesWhileTheirHistoryExceedsTheLimit) {
   nodes_.RunFor(1min);
   EXPECT_OK(UpdatePricesByIds(-1));
   EXPECT_EQ(CountMatches("price", int64_t{-1}), kRowCount - 1);
+}
+
+TEST_F(UpdateMemoryTest, HistoryIsFoldedAroundADeadHolderBeforeItsRepair) {
+  CreateCollection(/*auto_compaction=*/false, /*title_bytes=*/1);
+  ASSERT_OK(nodes_.Compact(0, "items"));
+  const auto manifest = FindCollection(0)->GetLatestSnapshot().manifest;
+  nodes_.CrashNode(IsHolder(manifest->segments(0), nodes_.GetNodeId(1)) ? 1
+                                                                        : 2);
+  nodes_.RunFor(15s);
+  // Together they take 2.4 times the limit. A refusal lasts for a fold and the
+  // retention of its history, which is far less than the repair delay.
+  for (int64_t price = 0; price < 20; ++price) {
+    if (UpdatePricesByIds(price).ok()) continue;
+    nodes_.RunFor(Collection::kSnapshotRetention + 3s);
+    ASSERT_OK(UpdatePricesByIds(price));
+  }
+  EXPECT_EQ(CountMatches("price", int64_t{19}), kRowCount);
+}
+
+TEST_F(UpdateMemoryTest, HistoryOfDeletesStarvesNoOtherCollection) {
+  CreateCollection(/*auto_compaction=*/false, /*title_bytes=*/1);
+  ASSERT_OK(nodes_.Compact(0, "items"));
+  proto::CollectionSettings settings;
+  settings.set_dimension(1);
+  settings.set_auto_compaction(true);
+  ASSERT_OK(nodes_.Call(0, &Service::CreateCollection, "other", settings));
+  nodes_.RunFor(Collection::kSnapshotRetention + 1s);
+  nodes_.GetExecutorDelays().background = {2s, 2s};  // Delays the fold.
+  std::vector<RowId> ids(kMaxFoldChangeCount + (kLimitBytes / 10));
+  std::iota(ids.begin(), ids.end(), 0);
+  ASSERT_OK(nodes_.Call(0, &Service::DeleteRows, "items", ids, std::nullopt));
+  EXPECT_OK(nodes_.UpsertRows(0, "other", RowBatch{1, {1}, {1}}));
 }
 
 class OverlaySliceTest : public UpdateMemoryTest {

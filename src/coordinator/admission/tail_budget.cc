@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "metadata/manifest.h"
 #include "metadata/snapshot_memory.h"
+#include "metadata/state_limits.h"
 
 namespace sivf {
 namespace {
@@ -75,25 +76,34 @@ absl::StatusOr<std::shared_ptr<const TailBudget::Growth>>
 TailBudget::AdmitWrite(Collection& collection, uint64_t request_bytes,
                        uint64_t growth_bytes) {
   std::erase_if(growths_, [](const auto& growth) { return growth.expired(); });
-  const auto growth =
+  auto growth =
       std::make_shared<const Growth>(collection.GetId(), growth_bytes);
   if (growth_bytes > 0) growths_.push_back(growth);
   const size_t worker_count = CountLiveWorkers(directory_);
   uint64_t flushable_bytes = 0;
   uint64_t blocked_bytes = 0;
+  uint64_t total_history_bytes = 0;
   for (const auto& [id, owner] : registry_.GetCollections()) {
-    blocked_bytes += EstimateOverdueHistoryBytes(owner->GetLatestSnapshot());
+    total_history_bytes +=
+        EstimateOverdueHistoryBytes(owner->GetLatestSnapshot());
     const uint64_t byte_count =
         owner->EstimateTailBytes() + CountGrowthBytes(*owner);
     if (byte_count == 0) continue;
     const bool is_flushable = FindFlushObstacle(*owner, worker_count).empty();
     (is_flushable ? flushable_bytes : blocked_bytes) += byte_count;
   }
+  blocked_bytes += total_history_bytes;
+  // Deletes are never refused, so a group can be far beyond its limit.
   const auto get_limit = [this](uint64_t other_group_bytes) {
-    return limit_bytes_ - std::min(limit_bytes_, other_group_bytes / 2);
+    return limit_bytes_ -
+           (std::min(4 * limit_bytes_ / 3, other_group_bytes) / 2);
   };
   if (flushable_bytes > get_limit(blocked_bytes)) {
     RequestFlushes(worker_count, get_limit(blocked_bytes) / 2);
+  }
+  if (total_history_bytes > limit_bytes_ / kHistoryBytesDivisor &&
+      blocked_bytes > get_limit(flushable_bytes) / 2) {
+    RequestFolds();
   }
 
   const auto is_admitted = [request_bytes](uint64_t own_bytes,
@@ -196,20 +206,40 @@ void TailBudget::RequestFlushes(size_t worker_count, uint64_t max_kept_bytes) {
       final_model_bytes -= CountFlushedBytes(*collection);
     }
     kept_bytes -= CountFlushedBytes(*collection);
-    proposing_ids_.insert(collection->GetId());
-    Spawn(loop_, ProposeFlushRequest(collection));
+    LogInfo("collection %s: requesting a flush to free %d bytes of memory",
+            collection->GetName(), CountFlushedBytes(*collection));
+    proto::Command command;
+    command.mutable_request_flush();
+    Spawn(loop_, ProposeRequest(collection, command, proposing_ids_));
   }
 }
 
-// A later upsert repeats a proposal that has failed.
-Task<> TailBudget::ProposeFlushRequest(std::shared_ptr<Collection> collection) {
-  LogInfo("collection %s: requesting a flush to free %d bytes of memory",
-          collection->GetName(), CountFlushedBytes(*collection));
-  proto::Command command;
-  command.mutable_request_flush();
+void TailBudget::RequestFolds() {
+  for (const auto& [id, collection] : registry_.GetCollections()) {
+    const Snapshot& snapshot = collection->GetLatestSnapshot();
+    const uint64_t byte_count = EstimateOverdueHistoryBytes(snapshot);
+    if (byte_count == 0 || fold_proposing_ids_.contains(id)) continue;
+    const HistoryRetention retention(snapshot.manifest);
+    if (IsFoldRequested(snapshot, retention.segment_index,
+                        retention.segment_edit_index)) {
+      continue;
+    }
+    LogInfo("collection %s: requesting a fold to free %d bytes of memory",
+            collection->GetName(), byte_count);
+    proto::Command command;
+    command.mutable_request_fold();
+    Spawn(loop_, ProposeRequest(collection, command, fold_proposing_ids_));
+  }
+}
+
+// A later write repeats a proposal that has failed.
+Task<> TailBudget::ProposeRequest(std::shared_ptr<Collection> collection,
+                                  proto::Command command,
+                                  std::set<CollectionId>& proposing_ids) {
+  proposing_ids.insert(collection->GetId());
   (co_await collection->Propose(command, loop_.GetTime() + kProposalTimeout))
       .IgnoreError();
-  proposing_ids_.erase(collection->GetId());
+  proposing_ids.erase(collection->GetId());
 }
 
 }  // namespace sivf

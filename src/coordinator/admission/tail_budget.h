@@ -39,8 +39,9 @@ class TailBudget {
   // limit. The largest tails and writes are refused first: a lone tail at the
   // limit, and every write at 4/3 of it.
   //
-  // Requests flushes while the flushable tails exceed their limit, so a refusal
-  // in that group ends without a further call.
+  // Requests flushes while the flushable tails exceed their limit, and folds
+  // before the histories reach theirs, so such a refusal ends without a further
+  // call.
   absl::StatusOr<std::shared_ptr<const Growth>> AdmitWrite(
       Collection& collection, uint64_t request_bytes, uint64_t growth_bytes);
 
@@ -62,14 +63,22 @@ class TailBudget {
   // Requests the flushes of the largest flushable tails, until the others store
   // at most `max_kept_bytes`.
   void RequestFlushes(size_t worker_count, uint64_t max_kept_bytes);
-  Task<> ProposeFlushRequest(std::shared_ptr<Collection> collection);
+
+  // Requests the folds of all overdue histories.
+  void RequestFolds();
+
+  // Keeps the collection's ID in `proposing_ids` meanwhile.
+  Task<> ProposeRequest(std::shared_ptr<Collection> collection,
+                        proto::Command command,
+                        std::set<CollectionId>& proposing_ids);
 
   EventLoop& loop_;
   const ClusterDirectory& directory_;
   const CollectionRegistry& registry_;
   const uint64_t limit_bytes_;
   std::vector<std::weak_ptr<const Growth>> growths_;
-  std::set<CollectionId> proposing_ids_;  // In ProposeFlushRequest.
+  std::set<CollectionId> proposing_ids_;  // Of a RequestFlush.
+  std::set<CollectionId> fold_proposing_ids_;
   // The first RequestFlush that this node has seen pending since a flush.
   std::map<CollectionId, PendingRequest> requests_;
 };
