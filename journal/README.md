@@ -421,6 +421,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [drained-leader-without-etcd](bug-drained-leader-without-etcd.md),
 [erased-voter-denies-collection](bug-erased-voter-denies-collection.md),
 [etcd-checks-block-joins](bug-etcd-checks-block-joins.md),
+[etcd-disk-faults-are-not-noticed](bug-etcd-disk-faults-are-not-noticed.md),
 [etcd-outage-opens-many-connections](bug-etcd-outage-opens-many-connections.md),
 [etcd-restart-and-lost-disk](bug-etcd-restart-and-lost-disk.md),
 [etcd-rollback-reverts-drain-state](bug-etcd-rollback-reverts-drain-state.md),
@@ -480,6 +481,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [record-checksum-errors-cancel](bug-record-checksum-errors-cancel.md),
 [removed-directory-loses-lock](bug-removed-directory-loses-lock.md),
 [row-changes-after-verification](bug-row-changes-after-verification.md),
+[salvage-misses-unreviewed-directory](bug-salvage-misses-unreviewed-directory.md),
 [salvage-omits-corrupt-log-end](bug-salvage-omits-corrupt-log-end.md),
 [scrub-reads-page-cache](bug-scrub-reads-page-cache.md),
 [unreadable-log-file-blocks-node](bug-unreadable-log-file-blocks-node.md),

@@ -7,7 +7,8 @@
 **Cause.** Loading takes invalid bytes at the end for a torn write. That suits a replica, which then recovers from the others, but an export has no other source.
 
 **Fix.** The export lists such an end as missing, so it needs `--allow-partial`. The two causes cannot be told apart.
+A test of the operator's tools then showed the same for a truncated file, so an entry's record now has the size of each log file.
 
-**Cost.** A log that really ends in a torn write needs that option too. A file that is cut exactly between two frames is still not detected.
+**Cost.** A log that really ends in a torn write needs that option too. In an entry of an earlier release, a file that is cut exactly between two frames is not detected.
 
 **Test.** `test_export_reports_a_corrupt_end_of_the_log`.

@@ -2,10 +2,13 @@
 
 import base64
 import contextlib
+import ctypes
+import os
 import re
 import shutil
 import signal
 import struct
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import BinaryIO
@@ -14,10 +17,12 @@ import pytest
 
 from support.deployment import HOST_INDEXES, Deployment, pause_supervisor
 from support.disks import mount_tmpfs
+from support.processes import list_child_pids
 from support.waiting import wait_until
 from test_deployment import stopped_deployment  # noqa: F401
 from test_malformed_input import compute_crc32c
 
+PTRACE_ATTACH = 16
 VALUE = b"the original value"
 # Beyond this many entries, no member joins two voters whose stores differ.
 MAX_REPLAYED_ENTRY_COUNT = 5000
@@ -54,6 +59,23 @@ def members(stopped_deployment: Deployment) -> Deployment:  # noqa: F811
         pause_supervisor(supervisors[1].pid)
         store_key(stopped_deployment, b"last-key", (0, 2))
     return stopped_deployment
+
+
+@contextlib.contextmanager
+def keep_unreaped(pid: int) -> Iterator[None]:
+    """Pauses the process, and hides its exit from its parent, as a hung disk does."""
+    libc = ctypes.CDLL(None, use_errno=True)
+    libc.ptrace.argtypes = [ctypes.c_long] * 4
+    if libc.ptrace(PTRACE_ATTACH, pid, 0, 0) != 0:
+        pytest.skip(f"cannot trace a process: {os.strerror(ctypes.get_errno())}")
+    try:
+        os.waitpid(pid, 0)
+        os.kill(pid, signal.SIGSTOP)
+        yield
+    finally:
+        os.kill(pid, signal.SIGKILL)
+        while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
+            pass
 
 
 def wait_for_voters(deployment: Deployment) -> None:
@@ -111,6 +133,52 @@ def test_member_whose_database_changes_while_it_serves_is_rebuilt(members):
 
             wait_until(try_damaging_database, "etcd1 stops")
         assert_member_is_rebuilt(members, 1)
+
+
+def list_log_paths(deployment: Deployment, index: int) -> list[Path]:
+    return sorted(deployment.directory.glob(f"etcd{index}/member/wal/*.wal"))
+
+
+def test_members_whose_logs_are_damaged_while_they_serve_are_rebuilt_in_turn(members):
+    with members.run_members(*HOST_INDEXES):
+        wait_for_voters(members)
+        store_key(members, b"third-key", HOST_INDEXES)
+        rebuilt_names = members.list_abandoned_members()
+        with list_log_paths(members, 0)[0].open("r+b") as file:
+            flip_bit(file, b"third-key", 0)
+        list_log_paths(members, 2)[0].unlink()
+
+        for name in ("etcd0", "etcd2"):
+            members.wait_for_log_line(name, "its write-ahead log is damaged")
+            members.wait_for_log_line(name, "starts under a new identity")
+        members.assert_key_on_all_members(b"third-key")
+        assert members.list_abandoned_members() == sorted([*rebuilt_names, "etcd0", "etcd2"])
+
+
+def test_unreadable_logs_are_not_replaced_by_a_new_cluster(members):
+    # Opening a link to itself fails, also for root.
+    paths = [path for index in HOST_INDEXES for path in list_log_paths(members, index)]
+    for path in paths:
+        path.rename(path.with_suffix(".saved"))
+        path.symlink_to(path)
+    with members.run_members(*HOST_INDEXES):
+        for index in HOST_INDEXES:
+            members.wait_for_log_line(f"etcd{index}", "waits for an operator")
+    for path in paths:
+        path.with_suffix(".saved").replace(path)
+
+    with members.run_members(*HOST_INDEXES):
+        members.assert_key_on_all_members(b"last-key")
+
+
+def test_member_that_neither_serves_nor_exits_is_excluded(members):
+    with members.run_members(0, 2), members.run_member(1) as supervisor:
+        wait_for_voters(members)
+        wait_until(lambda: len(members.list_voter_ports(0)) == 3, "etcd1 votes")
+        (child_pid,) = list_child_pids(supervisor.pid)
+        with keep_unreaped(child_pid):
+            for name in ("etcd0", "etcd2"):
+                members.wait_for_log_line(name, "records that etcd1 is excluded")
 
 
 @pytest.mark.parametrize("damage", ["index", "value"])

@@ -69,6 +69,13 @@ def list_segment_names(cluster: Cluster, pattern: str) -> set[str]:
     return {path.name for path in cluster.list_files(f"{pattern}/*/*.segment")}
 
 
+def find_frame_start(log_file: bytes, offset: int) -> int:
+    start = 0
+    while (end := start + 12 + int.from_bytes(log_file[start : start + 4], "little")) <= offset:
+        start = end
+    return start
+
+
 def view_cluster(cluster: Cluster, node_id: str) -> Json:
     return cluster.get_client(node_id).call("GET", "/v1/cluster")
 
@@ -184,7 +191,8 @@ def test_export_keeps_the_segments_that_predate_a_higher_replication_factor(
     assert read_backup_rows(tmp_path / "export") == get_row_bits(mirror.rows)
 
 
-def test_export_reports_a_corrupt_end_of_the_log(start_cluster, tmp_path):
+@pytest.mark.parametrize("damage", ["zeros", "truncation"])
+def test_export_reports_a_corrupt_end_of_the_log(start_cluster, tmp_path, damage):
     cluster = start_cluster()
     collection = create_mirror(cluster, replication_factor=3).collection
     # The last write needs n0, whose log would otherwise be allowed to lag.
@@ -198,13 +206,17 @@ def test_export_reports_a_corrupt_end_of_the_log(start_cluster, tmp_path):
     entry = wait_for_entry(cluster, "n0")
     path = max(cluster.list_files("n0/logs/quarantine/*/log-*"))
     contents = path.read_bytes()
-    path.write_bytes(contents[: contents.rindex(vector.tobytes())].ljust(len(contents), b"\0"))
+    damaged_offset = contents.rindex(vector.tobytes())
+    if damage == "zeros":
+        path.write_bytes(contents[:damaged_offset].ljust(len(contents), b"\0"))
+    else:
+        path.write_bytes(contents[: find_frame_start(contents, damaged_offset)])
 
     refusal = export_entry(cluster, ["n0"], entry, tmp_path / "export")
     partial = export_entry(cluster, ["n0"], entry, tmp_path / "export", "--allow-partial")
 
     assert (refusal.returncode, partial.returncode) == (1, 0)
-    assert "the log ends in a corrupt or partly written record" in refusal.stderr
+    assert "the log is truncated, or ends in a corrupt" in refusal.stderr
     assert 5000 not in read_backup_rows(tmp_path / "export")
 
 
@@ -336,6 +348,27 @@ def test_directories_of_a_clone_keep_their_rows(start_cluster, tmp_path):
     assert "The export lacks the log, so deleted rows may reappear" in result.stdout
     worker_rows = read_backup_rows(tmp_path / "worker")
     assert all(worker_rows[row_id] == row for row_id, row in get_row_bits(mirror.rows).items())
+
+
+def test_directory_that_no_node_has_reviewed_is_listed_and_exported(start_cluster, tmp_path):
+    cluster = start_cluster()
+    mirror = create_mirror(cluster, replication_factor=3)
+    # The last write needs n0, whose log would otherwise be allowed to lag.
+    cluster.kill("n2")
+    mirror.delete([5])
+    cluster.kill("n0", "n1")
+    directory = cluster.get_data_directory("n0")
+
+    listing = run_sivf("quarantine", "list", "--data-dir", directory, "--json").stdout
+    (entry,) = json.loads(listing)[str(directory)]["stored_collections"]
+    result = export_entry(cluster, ["n0"], entry, tmp_path / "export")
+
+    assert entry["collection"] == "items"
+    assert entry["name"] in run_sivf("quarantine", "list", "--data-dir", directory).stdout
+    assert result.returncode == 0, result.stderr
+    assert read_backup_rows(tmp_path / "export") == get_row_bits(mirror.rows)
+    deletion = run_sivf("quarantine", "delete", "--data-dir", directory, entry["name"], check=False)
+    assert deletion.returncode == 1
 
 
 def test_unknown_entry_or_directory_is_refused(shared_cluster, tmp_path):

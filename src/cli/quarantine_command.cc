@@ -27,24 +27,41 @@ absl::Status ListEntries(const QuarantineArguments& arguments) {
   FileSystem& file_system = GetPosixFileSystem();
   std::vector<std::pair<std::string, json::array>> quarantines;
   json::object output;
+  std::vector<std::vector<std::string>> stored_table = {
+      {"DIRECTORY", "ENTRY", "COLLECTION"}};
   for (const std::string& directory : arguments.data_directories) {
     // A mistyped directory must not look like one without entries.
     SIVF_RETURN_IF_ERROR(AddContext(
         file_system.GetFileVersion(Path(directory) / "node_id").status(),
         "--data-dir is not the directory of a node"));
-    SIVF_ASSIGN_OR_RETURN(const auto entries,
-                          Quarantine(file_system, directory).ListEntries());
+    const Quarantine quarantine(file_system, directory);
+    SIVF_ASSIGN_OR_RETURN(const auto entries, quarantine.ListEntries());
     SIVF_ASSIGN_OR_RETURN(
         output[directory],
         ParseResponseBody(EncodeQuarantine(DescribeQuarantine(entries))));
     quarantines.emplace_back(directory,
                              GetArrayField(output[directory], "quarantine"));
+    json::array& stored =
+        output[directory].as_object()["stored_collections"].emplace_array();
+    for (const QuarantineEntry& entry : quarantine.ListStoredCollections()) {
+      const std::string& name = entry.record.collection().name();
+      stored.push_back(
+          json::object{{"name", entry.name}, {"collection", name}});
+      stored_table.push_back({directory, entry.name, name});
+    }
   }
   const std::string table = FormatQuarantines("DIRECTORY", quarantines);
   if (arguments.prints_json) {
     absl::PrintF("%s\n", json::serialize(output));
   } else {
     absl::PrintF("%s", table.empty() ? "No quarantine entries.\n" : table);
+    if (stored_table.size() > 1) {
+      absl::PrintF(
+          "\nThese files were not set aside. If their node was given up, they "
+          "may be "
+          "the only copy of some rows, and `export` accepts them too:\n%s",
+          FormatTable(stored_table));
+    }
   }
   return absl::OkStatus();
 }

@@ -148,6 +148,15 @@ class Exporter {
     absl::Status status;
     for (const Path& data_directory : settings_.data_directories) {
       const Quarantine quarantine(file_system_, data_directory);
+      for (const QuarantineEntry& entry : quarantine.ListStoredCollections()) {
+        if (entry.name != settings_.entry_name) continue;
+        record_ = entry.record;
+        log_directory_ =
+            GetLogDirectory(data_directory, record_.collection_id());
+        directories_ = {
+            GetFileDirectory(data_directory, record_.collection_id())};
+        return absl::OkStatus();
+      }
       const auto entry = quarantine.GetEntry(settings_.entry_name);
       status.Update(entry.status());
       if (!entry.ok()) continue;
@@ -188,6 +197,16 @@ class Exporter {
   // Returns 0 if no directory describes the collection.
   size_t GetDimension() const {
     return record_.collection().initial_settings().dimension();
+  }
+
+  // Returns whether a file of the log is missing, or shorter than it was.
+  bool IsLogTruncated() const {
+    return std::ranges::any_of(
+        record_.log_byte_counts(), [&](const auto& file) {
+          const auto version =
+              file_system_.GetFileVersion(log_directory_ / file.first);
+          return !version.ok() || version->byte_count < file.second;
+        });
   }
 
   // Returns a snapshot at index 0 if the entry has no log entries.
@@ -231,11 +250,11 @@ class Exporter {
           absl::StrFormat("any writes after snapshot_version %d, because the "
                           "log was corrupt or still being recovered",
                           log.GetLastIndex()));
-    } else if (stored.has_invalid_end) {
-      missing_.push_back(
-          absl::StrFormat("any writes after snapshot_version %d, because the "
-                          "log ends in a corrupt or partly written record",
-                          log.GetLastIndex()));
+    } else if (stored.has_invalid_end || IsLogTruncated()) {
+      missing_.push_back(absl::StrFormat(
+          "any writes after snapshot_version %d, because the "
+          "log is truncated, or ends in a corrupt or partly written record",
+          log.GetLastIndex()));
     }
     return state->GetSnapshot();
   }

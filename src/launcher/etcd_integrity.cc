@@ -186,4 +186,13 @@ bool HasWholeEtcdLog(const EtcdMember& voter) {
   return index.ok() && *index < kEtcdSnapshotEntryCount / 2;
 }
 
+absl::StatusOr<bool> IsEtcdLogDamaged(const EtcdMember& member,
+                                      const Path& data_directory) {
+  SIVF_ASSIGN_OR_RETURN(const int64_t applied_index, ReadAppliedIndex(member));
+  const RaftPosition position =
+      ReadLastEtcdPosition(GetPosixFileSystem(), data_directory)
+          .value_or(RaftPosition());
+  return std::cmp_less(position.index, applied_index);
+}
+
 }  // namespace sivf

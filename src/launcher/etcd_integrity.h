@@ -37,4 +37,9 @@ absl::Status CompactEtcdHistory(const EtcdMember& voter);
 // would replay its log instead of copying its database.
 bool HasWholeEtcdLog(const EtcdMember& voter);
 
+// Returns whether the write-ahead log in `data_directory` lacks an entry that
+// the running `member` has applied. A concurrent write can cause a false true.
+absl::StatusOr<bool> IsEtcdLogDamaged(const EtcdMember& member,
+                                      const Path& data_directory);
+
 }  // namespace sivf

@@ -19,6 +19,9 @@ constexpr Duration kMaxElectionWait = 2s;
 // For a read from a member whose supervisor is unreachable.
 constexpr Duration kSilentMemberTimeout = 1s;
 constexpr Duration kIntegrityCheckInterval = 5s;
+// A large write-ahead log is scanned less often.
+constexpr int kScanIntervalPerDuration = 50;
+constexpr Duration kMaxScanInterval = 20s;
 
 // Returns whether the cluster of the member `other` prevails over that of
 // `own`, if both serve.
@@ -59,6 +62,7 @@ absl::Status EtcdMembershipKeeper::MaintainMembership() {
   }
   SIVF_RETURN_IF_ERROR(RecordConfiguration(configuration));
   serving_voters_ = {member_};
+  has_earlier_peer_with_damaged_log_ = false;
   voter_count_ = std::ranges::count(configuration, false,
                                     &ConfiguredEtcdMember::is_learner);
   if (configuration.size() != kEtcdMemberCount) {
@@ -115,6 +119,25 @@ absl::StatusOr<bool> EtcdMembershipKeeper::IsMemberCorrupt() {
   }
   SIVF_RETURN_IF_ERROR(corrupt_name.status());
   return *corrupt_name == member_.name;
+}
+
+bool EtcdMembershipKeeper::MustReplaceLog(const Path& data_directory) {
+  const MonotonicTime start_time = std::chrono::steady_clock::now();
+  if (start_time < next_scan_time_ ||
+      serving_voters_.size() < kEtcdMemberCount) {
+    return false;
+  }
+  const bool was_damaged =
+      std::exchange(has_damaged_log_,
+                    IsEtcdLogDamaged(member_, data_directory).value_or(false));
+  exchange_.SetLogDamaged(has_damaged_log_);
+  const MonotonicTime now = std::chrono::steady_clock::now();
+  next_scan_time_ =
+      now + std::clamp(kScanIntervalPerDuration * (now - start_time),
+                       kIntegrityCheckInterval, kMaxScanInterval);
+  // A single scan may race with etcd's writes and removals. The interval also
+  // lets the peers learn of the damage, so that no two members stop together.
+  return was_damaged && has_damaged_log_ && !has_earlier_peer_with_damaged_log_;
 }
 
 bool EtcdMembershipKeeper::IsExcludedMemberWaiting() {
@@ -180,7 +203,9 @@ absl::Status EtcdMembershipKeeper::ObservePeer(const ConfiguredEtcdMember& peer,
   if (!absl::c_linear_search(state.recorded_member_ids(), own_id_)) {
     return absl::OkStatus();
   }
-  if (!peer.is_learner) {
+  has_earlier_peer_with_damaged_log_ |=
+      state.has_damaged_log() && peer.name < member_.name;
+  if (!peer.is_learner && !state.is_stalled()) {
     serving_voters_.push_back(static_cast<const EtcdMember&>(peer));
   }
   return exchange_.ExtendLineage(ParseLineage(state));
@@ -199,7 +224,7 @@ absl::Status EtcdMembershipKeeper::ExcludeUnreachableMember(
   for (const ConfiguredEtcdMember& peer : peers) {
     const absl::StatusOr<proto::EtcdState> state =
         exchange_.RequestState(peer, /*omits_position=*/true);
-    if (state.ok()) {
+    if (state.ok() && !state->is_stalled()) {
       SIVF_RETURN_IF_ERROR(ObservePeer(peer, *state));
       witness = &peer;
       continue;

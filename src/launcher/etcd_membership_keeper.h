@@ -33,6 +33,11 @@ class EtcdMembershipKeeper {
   // check is due. Call it after MaintainMembership has succeeded.
   absl::StatusOr<bool> IsMemberCorrupt();
 
+  // Returns whether the member's write-ahead log is damaged, which etcd notices
+  // only at its next start, and both other members can continue without it.
+  // Call it after MaintainMembership has succeeded.
+  bool MustReplaceLog(const Path& data_directory);
+
   // Promotes the member, which joined `configuration` as a learner, once every
   // voter has synced that it is no longer excluded, and it has caught up.
   absl::Status PromoteLearner(const EtcdConfiguration& configuration);
@@ -58,6 +63,10 @@ class EtcdMembershipKeeper {
   size_t voter_count_ = 0;
   bool has_passed_write_check_ = false;
   MonotonicTime next_check_time_;
+  MonotonicTime next_scan_time_;  // Of the write-ahead log.
+  bool has_damaged_log_ = false;  // At the last scan.
+  // In the latest round. Of two such members, the first by name is replaced.
+  bool has_earlier_peer_with_damaged_log_ = false;
   MonotonicTime last_round_time_;  // Of ExcludeUnreachableMember.
   // By member ID, since when each call to its supervisor has failed.
   std::map<std::string, MonotonicTime> failure_start_times_;

@@ -119,6 +119,16 @@ void EtcdStateExchange::SetUnreachableMemberId(const std::string& member_id) {
   state_.set_unreachable_member_id(member_id);
 }
 
+void EtcdStateExchange::SetStalled(bool is_stalled) {
+  const std::scoped_lock lock(mutex_);
+  state_.set_is_stalled(is_stalled);
+}
+
+void EtcdStateExchange::SetLogDamaged(bool has_damaged_log) {
+  const std::scoped_lock lock(mutex_);
+  state_.set_has_damaged_log(has_damaged_log);
+}
+
 // The record is below `member`, so that it shares the fate of etcd's files.
 Path EtcdStateExchange::GetRecordPath() const {
   return data_directory_ / "member" / "membership";
@@ -142,7 +152,12 @@ Task<absl::StatusOr<proto::EtcdState>> EtcdStateExchange::ReportState(
   // A learner can be part of no quorum.
   if (record_.is_learner()) state.set_is_running(false);
   state.set_is_learner(record_.is_learner());
-  if (!position_.has_value()) co_return state;
+  if (!position_.has_value()) {
+    // A new cluster would erase it.
+    state.set_has_refused_log(
+        IsEtcdLogUnreadable(GetPosixFileSystem(), data_directory_));
+    co_return state;
+  }
   state.set_has_refused_log(!is_log_usable_ || record_.is_learner());
   // A member that a refused log excludes still lacks the later writes.
   add_record();

@@ -60,6 +60,8 @@ class EtcdStateExchange {
   // Sets the fields of proto::EtcdState with these names.
   void SetRecordedMemberIds(const std::vector<std::string>& member_ids);
   void SetUnreachableMemberId(const std::string& member_id);
+  void SetStalled(bool is_stalled);
+  void SetLogDamaged(bool has_damaged_log);
 
  private:
   EtcdStateExchange(const EtcdMember& member, Path data_directory)

@@ -37,6 +37,9 @@ constexpr Duration kPortTimeout = 5s;
 constexpr Duration kMaintenanceInterval = 500ms;
 // A voter that does not serve for this long, while the others do, is replaced.
 constexpr Duration kIsolationTimeout = 10s;
+// The others start to exclude it earlier, since a process whose disk hangs does
+// not exit.
+constexpr Duration kStallTimeout = 5s;
 
 MonotonicTime GetTime() { return std::chrono::steady_clock::now(); }
 
@@ -191,7 +194,8 @@ class EtcdSupervisor {
       }
     } else if (has_refused_log && plan.action == Action::kBootstrap) {
       return absl::UnavailableError(
-          "an operator, since every member with a log has exited; remove the "
+          "an operator, since every member with a log has exited or cannot "
+          "read it; remove the "
           "cause and restart `sivf etcd`, or pass --accept-data-loss to start "
           "an empty cluster");
     }
@@ -446,14 +450,15 @@ class EtcdSupervisor {
                       EtcdStartMode mode) {
     const EtcdMember& member = members_[index_];
     bool has_served = false;
-    MonotonicTime isolation_deadline = MonotonicTime::max();
+    MonotonicTime isolation_time = MonotonicTime::max();
     while (!child.HasExited()) {
       if (IsEtcdServing(member)) {
         ReportError(ExpireConsent());
         if (!std::exchange(has_served, true)) {
           LogInfo("%s serves at %s", member.name, member.GetClientUrl());
         }
-        isolation_deadline = MonotonicTime::max();
+        isolation_time = MonotonicTime::max();
+        exchange_->SetStalled(false);
         const MonotonicTime next_round_time = GetTime() + kMaintenanceInterval;
         const absl::Status status = keeper.MaintainMembership();
         ReportError(status);
@@ -466,11 +471,13 @@ class EtcdSupervisor {
         continue;
       }
       if (HasEtcdQuorum(members_, ListOtherEtcdMembers(index_))) {
-        if (GetTime() >= isolation_deadline) child.Kill();
-        isolation_deadline =
-            std::min(isolation_deadline, GetTime() + kIsolationTimeout);
+        isolation_time = std::min(isolation_time, GetTime());
+        const Duration duration = GetTime() - isolation_time;
+        exchange_->SetStalled(duration >= kStallTimeout);
+        if (duration >= kIsolationTimeout) child.Kill();
       } else if (has_served || mode != EtcdStartMode::kForceNewCluster) {
-        isolation_deadline = MonotonicTime::max();
+        isolation_time = MonotonicTime::max();
+        exchange_->SetStalled(false);
         const absl::StatusOr<EtcdRecoveryPlan> plan = PlanRecovery();
         if (plan.ok() && plan->action == Action::kContinueAlone &&
             IsSelected(*plan)) {
@@ -494,6 +501,9 @@ class EtcdSupervisor {
     is_corrupt_ = is_corrupt.value_or(false);
     if (is_corrupt_) {
       LogError("%s stops, because its database is corrupt", name);
+    } else if (keeper.MustReplaceLog(options_.process.data_directory)) {
+      LogError("%s stops, because its write-ahead log is damaged", name);
+      is_corrupt_ = true;
     }
     return is_corrupt_;
   }

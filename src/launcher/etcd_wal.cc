@@ -37,23 +37,43 @@ uint64_t AddPadding(uint64_t length) {
   return (length + kWordBytes - 1) & ~(kWordBytes - 1);
 }
 
+absl::StatusOr<std::vector<Path>> ListWalFiles(FileSystem& file_system,
+                                               const Path& data_directory) {
+  const Path directory = data_directory / "member" / "wal";
+  SIVF_ASSIGN_OR_RETURN(const auto names, file_system.ListDirectory(directory));
+  std::vector<Path> paths;
+  for (const std::string& name : names) {
+    if (name.ends_with(".wal")) paths.push_back(directory / name);
+  }
+  return paths;
+}
+
+absl::Status ReadWalStart(FileSystem& file_system, const Path& data_directory) {
+  // Covers the entries that precede the first election.
+  constexpr uint64_t kStartBytes = uint64_t{64} << 10;
+  SIVF_ASSIGN_OR_RETURN(const std::vector<Path> paths,
+                        ListWalFiles(file_system, data_directory));
+  if (paths.empty()) return absl::OkStatus();
+  SIVF_ASSIGN_OR_RETURN(
+      const auto file,
+      file_system.OpenFile(paths.front(), FileSystem::OpenMode::kRead));
+  SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count, file->GetByteCount());
+  std::string bytes(std::min(byte_count, kStartBytes), '\0');
+  return file->ReadAt(0, bytes);
+}
+
 class WalScanner {
  public:
   // Scans the files up to the first damaged record.
   WalScanner(FileSystem& file_system, const Path& data_directory) {
-    const Path directory = data_directory / "member" / "wal";
-    std::vector<std::string> names =
-        file_system.ListDirectory(directory).value_or(
-            std::vector<std::string>());
-    std::erase_if(names,
-                  [](const auto& name) { return !name.ends_with(".wal"); });
-    for (const std::string& name : names) {
-      const auto file =
-          file_system.OpenFile(directory / name, FileSystem::OpenMode::kRead);
+    const std::vector<Path> paths =
+        ListWalFiles(file_system, data_directory).value_or(std::vector<Path>());
+    for (const Path& path : paths) {
+      const auto file = file_system.OpenFile(path, FileSystem::OpenMode::kRead);
       if (!file.ok()) break;
       const auto mapping = (*file)->Map();
       if (!mapping.ok()) break;
-      if (name == names.back()) last_path_ = directory / name;
+      if (path == paths.back()) last_path_ = path;
       if (!ScanFile((*mapping)->GetBytes())) break;
     }
   }
@@ -143,6 +163,11 @@ std::optional<RaftPosition> ReadLastEtcdPosition(FileSystem& file_system,
   const WalScanner scanner(file_system, data_directory);
   if (scanner.GetPosition().term <= kBootstrapTerm) return std::nullopt;
   return scanner.GetPosition();
+}
+
+bool IsEtcdLogUnreadable(FileSystem& file_system, const Path& data_directory) {
+  const absl::Status status = ReadWalStart(file_system, data_directory);
+  return !status.ok() && !absl::IsNotFound(status);
 }
 
 uint64_t ReadEtcdTerm(FileSystem& file_system, const Path& data_directory) {

@@ -22,6 +22,9 @@ struct RaftPosition {
 std::optional<RaftPosition> ReadLastEtcdPosition(FileSystem& file_system,
                                                  const Path& data_directory);
 
+// Returns whether that log exists or may exist, but its start cannot be read.
+bool IsEtcdLogUnreadable(FileSystem& file_system, const Path& data_directory);
+
 // Returns the highest term in that log, which every election raises, or 0.
 uint64_t ReadEtcdTerm(FileSystem& file_system, const Path& data_directory);
 

@@ -2,10 +2,10 @@
 
 #include <utility>
 
-#include "absl/strings/numbers.h"
 #include "base/async.h"
 #include "base/logging.h"
 #include "cluster/record_file.h"
+#include "quarantine/data_layout.h"
 #include "quarantine/quarantine_monitor.h"
 
 namespace sivf {
@@ -42,20 +42,6 @@ absl::Status ConvertReadError(const absl::Status& status) {
   if (status.ok()) return status;
   return absl::UnavailableError(absl::StrFormat(
       "cannot read the catalog from etcd: %s", status.message()));
-}
-
-// Returns the IDs of the collections that have any file here.
-std::set<CollectionId> ListStoredIds(FileSystem& file_system,
-                                     const Path& data_directory) {
-  std::set<CollectionId> ids;
-  for (const char* parent : {"logs", "files", "histories"}) {
-    const auto names = file_system.ListDirectory(data_directory / parent);
-    if (!names.ok()) continue;
-    for (const std::string& name : *names) {
-      if (CollectionId id = 0; absl::SimpleAtoi(name, &id)) ids.insert(id);
-    }
-  }
-  return ids;
 }
 
 }  // namespace

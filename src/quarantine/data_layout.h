@@ -2,6 +2,7 @@
 
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "base/file_system.h"
@@ -26,5 +27,9 @@ inline Path GetFileDirectory(const Path& data_directory, CollectionId id) {
 inline Path GetHistoryRecordPath(const Path& data_directory, CollectionId id) {
   return data_directory / "histories" / std::to_string(id);
 }
+
+// Returns the IDs of the collections that have any file here.
+std::set<CollectionId> ListStoredIds(FileSystem& file_system,
+                                     const Path& data_directory);
 
 }  // namespace sivf

@@ -81,6 +81,9 @@ absl::Status Quarantine::SetAside(const SetAsideRequest& request) const {
   record.set_has_log(std::ranges::any_of(links, &Link::is_log));
   for (const Link& link : links) {
     record.set_byte_count(record.byte_count() + link.version.byte_count);
+    if (!link.is_log) continue;
+    (*record.mutable_log_byte_counts())[link.source.filename().string()] =
+        link.version.byte_count;
   }
   if (absl::Status status = WriteEntry(entry, links); !status.ok()) {
     // RemoveIncompleteEntries repeats a failed removal.
@@ -121,6 +124,24 @@ absl::StatusOr<std::vector<QuarantineEntry>> Quarantine::ListEntries() const {
   std::ranges::sort(entries, {}, [](const QuarantineEntry& entry) {
     return std::pair(entry.record.creation_time_s(), entry.name);
   });
+  return entries;
+}
+
+std::vector<QuarantineEntry> Quarantine::ListStoredCollections() const {
+  proto::CatalogFile catalog;
+  ReadRecordFile(file_system_, data_directory_ / "catalog", catalog)
+      .IgnoreError();
+  std::vector<QuarantineEntry> entries;
+  for (const CollectionId id : ListStoredIds(file_system_, data_directory_)) {
+    QuarantineEntry& entry = entries.emplace_back();
+    entry.name = absl::StrFormat("collection-%d", id);
+    entry.record.set_collection_id(id);
+    entry.record.set_creation_time_s(absl::ToUnixSeconds(absl::Now()));
+    for (const proto::CatalogEntry& collection : catalog.collections()) {
+      if (collection.collection_id() != id) continue;
+      *entry.record.mutable_collection() = collection;
+    }
+  }
   return entries;
 }
 

@@ -54,6 +54,11 @@ class Quarantine {
   // Returns the complete entries, the oldest first.
   absl::StatusOr<std::vector<QuarantineEntry>> ListEntries() const;
 
+  // Describes each collection whose files are in their usual directories, under
+  // the name "collection-ID". A directory that no node has used since a forced
+  // recovery has its only copies there.
+  std::vector<QuarantineEntry> ListStoredCollections() const;
+
   // Returns NotFound, naming the directory, unless ListEntries has `name`.
   absl::StatusOr<QuarantineEntry> GetEntry(const std::string& name) const;
 
