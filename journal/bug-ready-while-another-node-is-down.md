@@ -11,6 +11,7 @@ Likewise, a node that had lost its import parts in a power failure was ready, an
 
 - It calls each live node, which catches up with every log and then confirms its own copies. A lease is no evidence: it outlasts a crash by up to 12 s, and a node that accepts no calls keeps it.
   Catching up first also covers a replica that has just resumed from a pause, and each node reports whether etcd names its process.
+- Each replica also pings the others. The first version did not, and a model-run test of it stopped a leader whose followers could not reach each other.
 - `CheckRedundancy` requires all replicas of each log, and two holders of each segment, record file and part, among the nodes that confirmed.
 - Workers verify and restore their parts with the code for record files.
 

@@ -108,10 +108,24 @@ TEST_P(RestartSafetyTest, FailsFromTheCrashOfAReplicaUntilItsReplacement) {
   ASSERT_TRUE(WaitUntilRestartIsSafe());
   const size_t replica = GetReplicaIndexes().back();
   nodes_.CrashNode(replica);
-  EXPECT_THAT(CheckRestartSafety(),
-              IsError(StatusCode::kUnavailable, "its log is on 2 ready"));
+  for (size_t index = 0; index < kNodeCount; ++index) {
+    if (index == replica) continue;
+    EXPECT_THAT(nodes_.Call(index, &Service::CheckRestartSafety),
+                IsError(StatusCode::kUnavailable, nodes_.GetNodeId(replica)));
+  }
   ASSERT_TRUE(WaitUntilRestartIsSafe());
   EXPECT_THAT(GetReplicaIndexes(), testing::Not(testing::Contains(replica)));
+}
+
+TEST_P(RestartSafetyTest, FailsOnTheLeaderWhileItsFollowersAreDisconnected) {
+  ASSERT_TRUE(WaitUntilRestartIsSafe());
+  const std::vector<size_t> replicas = GetReplicaIndexes();
+  nodes_.CutLink(replicas[1], replicas[2]);
+  nodes_.RunFor(15s);
+  EXPECT_THAT(CheckRestartSafety(),
+              IsError(StatusCode::kUnavailable, "its log is on 1 ready"));
+  nodes_.HealPartitions();
+  EXPECT_TRUE(WaitUntilRestartIsSafe());
 }
 
 TEST_P(RestartSafetyTest, ImportSurvivesSuccessivePowerLossesOfBothHolders) {

@@ -1,7 +1,9 @@
 // The Coordinator's methods that tell whether a node serves, and whether a
 // machine may stop.
 
+#include <algorithm>
 #include <ranges>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -9,6 +11,7 @@
 #include "coordinator/admin/redundancy.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/request_checks.h"
+#include "log/node_ping.h"
 #include "sivf/cluster.pb.h"
 
 namespace sivf {
@@ -65,6 +68,16 @@ absl::Status CheckLogIsWritable(const Collection& collection) {
       "might not recover");
 }
 
+// A relay hides a cut link between two replicas, until the third one stops.
+Task<absl::Status> CheckLinkToReplica(const NodeContext& context,
+                                      NodeId node_id) {
+  if (co_await replication::PingNode(context, node_id))
+    co_return absl::OkStatus();
+  co_return absl::UnavailableError(
+      absl::StrFormat("node %s cannot reach %s, which shares a log with it",
+                      context.node_id, node_id));
+}
+
 Task<absl::Status> RequestCopyCheck(const NodeContext& context,
                                     NodeId node_id) {
   co_return (co_await context.GetRpc().Call(
@@ -119,8 +132,18 @@ Task<absl::Status> Coordinator::ConfirmLocalCopies() {
   const MonotonicTime deadline = context_.loop.GetTime() + kQuorumReadTimeout;
   // A node that is cut off, or was paused, does not otherwise notice its lag.
   std::vector<Task<absl::Status>> reads;
+  std::set<NodeId> replica_ids;
   for (const auto& [id, collection] : registry_.GetCollections()) {
     reads.push_back(CheckLogIsReadable(collection, deadline));
+    const std::vector<NodeId> ids =
+        collection->GetLog().GetStatus().replica_node_ids;
+    if (std::ranges::count(ids, context_.node_id) > 0) {
+      replica_ids.insert(ids.begin(), ids.end());
+    }
+  }
+  replica_ids.erase(context_.node_id);
+  for (const NodeId& node_id : replica_ids) {
+    reads.push_back(CheckLinkToReplica(context_, node_id));
   }
   const std::vector<absl::Status> results =
       co_await WaitForAll(context_.loop, std::move(reads));
