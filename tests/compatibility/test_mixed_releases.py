@@ -1,6 +1,7 @@
 """Runs the previous release beside the current one, in both directions."""
 
 import contextlib
+import os
 import subprocess
 import tomllib
 from pathlib import Path
@@ -240,10 +241,22 @@ def test_commands_of_the_previous_release_work_after_the_upgrade(previous_cluste
 
 
 @needs_previous_binary
-def test_node_of_the_previous_release_on_another_directory_reads_nothing(start_cluster, tmp_path):
+def test_node_of_the_previous_release_on_another_directory_exits(shared_cluster, tmp_path):
+    command = replace_binary(shared_cluster.read_command("n0"), PREVIOUS_BINARY)
+    command[command.index("--node-id") + 1] = "outdated"
+    with start_second_process(command, tmp_path / "outdated") as outdated:
+        assert outdated.process.wait(DEFAULT_TIMEOUT_S) == 1
+        assert REFUSAL in outdated.log_path.read_text()
+    nodes = shared_cluster.get_client().call("GET", "/v1/cluster")["nodes"]
+    assert "outdated" not in {node["node_id"] for node in nodes}
+
+
+@needs_previous_binary
+def test_node_of_release_0_3_on_another_directory_reads_nothing(start_cluster, tmp_path):
+    """That release does not look for others before it registers."""
     cluster = start_cluster()
     oracle = populate_collection(cluster.get_collection("items"), 2)
-    command = replace_binary(cluster.read_command("n0"), PREVIOUS_BINARY)
+    command = replace_binary(cluster.read_command("n0"), os.environ["SIVF_0_3_0_BINARY"])
     command[command.index("--node-id") + 1] = "outdated"
 
     def find_outdated_node() -> dict | None:
