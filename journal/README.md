@@ -321,6 +321,8 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [imports-share-a-job](bug-imports-share-a-job.md),
 [model-switch-loses-writes](bug-model-switch-loses-writes.md),
 [repeated-import-undoes-deletes](bug-repeated-import-undoes-deletes.md),
+[retried-import-leaves-open-job](bug-retried-import-leaves-open-job.md),
+[connectors-choose-among-inputs](bug-connectors-choose-among-inputs.md),
 [import-table-partitions](bug-import-table-partitions.md),
 [import-text-types](bug-import-text-types.md),
 [import-transposed-shards](bug-import-transposed-shards.md),

@@ -10,7 +10,7 @@
 
 **Cause.** The check for mixed columns counted only plain numbers and times with an offset, and examined only text files.
 
-**Fix.** Each is refused until `--type` or the collection states the type. With a time zone, all times count. A number counts with a currency, a percent sign or a common unit.
+**Fix.** Each is refused until `--type` or the collection states the type. Times without an offset count too: a later model-run test deleted 21 rows too many, since the space in `2026-06-02 03:00` sorts before a `datetime`'s `T`. A number counts with a currency, a percent sign or a common unit.
 Any letters beside a number would have refused names such as `s3`, `12B` and `2XL`, so the units are a list, and a column with another one still becomes a `keyword`.
 Strings of Parquet and of partitions are judged by each file's first 4,096 rows with a value. They are refused and not converted, because a `timestamp` does not return the writer's text.
 

@@ -8,8 +8,9 @@
 | Deleted rows returned, and prices reverted. | The job was opened before all instances wrote to both collections, so stale writes won over the export. | The manual deploys first, then empties the new collection, and then opens the job. |
 | The new collection got the old model's vectors. | The dual write for the old model went through the alias, which follows a switch. | The manual requires the collections' own names, and says when dual writes end. |
 
-The server cannot see the last two: it gets the same requests as from a correct application whose writes came later, or which has changed its model.
+The last two are fixed in the manual alone. The server cannot see them: it gets the same requests as from a correct application whose writes came later, or which has changed its model.
 The manual's advice to queue all writes also replayed filters on later rows, and now excludes them.
+Its first wording could be read as sending them past the queue, with which a model-run test lost 100 rows.
 
 **Tests.** `tests/python_client/test_model_switch.py` and `ImportReplayTest`. The reproductions `gradual_dual_writes_lose_changes.py` and `dual_write_through_alias_stores_old_vectors.py` follow the former manual, and so still fail.
 `test_switch_is_refused_or_keeps_every_write` replaces them with the present steps. Their variants `--reordered` and `--control`, which have those steps, pass.

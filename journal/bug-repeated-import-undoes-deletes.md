@@ -7,6 +7,7 @@
 **Cause.** The record of writes ends with its job, and the importer treated a state file with such a job as absent.
 
 **Fix.** The repetition starts again only if the collection has no row and has never been written, or if `--job` still holds the rank. Otherwise it is refused until the state file is deleted.
-That file now also remains after a retryable failure of the job. A second job that keeps the record for every import would double the records, and fail at the same limits.
+That file remains after any failure of the job. The first fix kept it only after a retryable one, and a model-run test then revived rows after lost workers and a cancellation.
+It also did so after a `chmod`, which now gives the new job the open one's rank. A second job that keeps the record for every import would double the records, and fail at the same limits.
 
-**Test.** `test_repetition_after_a_failed_job_does_not_undo_a_delete` in `tests/python_client/test_model_switch.py`.
+**Test.** The tests named `test_repetition_after_*` in `tests/python_client/test_model_switch.py`.

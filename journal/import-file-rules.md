@@ -116,7 +116,8 @@ Text is parsed as the attribute's type. A code such as `01067` is refused by a d
 | Text | Without a declared or given type |
 |---|---|
 | Times with an offset, such as `2026-06-01 14:00:00+02`; with `--time-zone`, also those without | The column is `timestamp`. |
-| Other dates and times; codes such as `007`, `+4915112` or `12E3` | The column is `keyword`. |
+| Times without an offset and without `--time-zone` | Refused |
+| Other dates; codes such as `007`, `+4915112` or `12E3` | The column is `keyword`. |
 | Integers that neither `integer` nor `float` holds exactly | The column is `keyword`. |
 | Other text in a column where half of the cells, or most distinct values, are numbers or timestamps | Refused, with the cell |
 | Mostly numbers, of which some have a currency or a common unit, such as `$4` or `3 kg` | Refused, with the cell |

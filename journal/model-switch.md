@@ -17,7 +17,7 @@ the coordinator replays those edits on each row of the part. It refuses the part
 The write path is unchanged. A restore of the backup that started its record is exempt, because that backup precedes the record.
 
 Both importers state `rows_precede_job`, since their files exist first. `sivf-import --job` creates such a job with the supplied job's rank, so only the edits before the command count.
-The supplied job receives no parts. It keeps the rank for a repetition, and succeeds with the first publication.
+The supplied job receives no parts. It keeps the rank for a repetition, and succeeds with the first publication. Its cancellation fails the uploads.
 
 ## Why no write is lost
 

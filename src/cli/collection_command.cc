@@ -90,10 +90,15 @@ absl::Status AddAttributes(const CollectionArguments& arguments) {
 absl::Status OpenImport(const CollectionArguments& arguments) {
   SIVF_ASSIGN_OR_RETURN(const std::string path,
                         MakeCollectionPath(arguments.name));
+  AsioEventLoop loop;
+  SIVF_ASSIGN_OR_RETURN(
+      const auto client,
+      ClusterClient::Create(loop, arguments.client.endpoints));
+  SIVF_RETURN_IF_ERROR(loop.RunTask(client->SelectEndpoint()));
   SIVF_ASSIGN_OR_RETURN(
       const json::value response,
-      CallCluster(arguments.client.endpoints, {"POST", path + "/imports", "{}"},
-                  kCallTimeout));
+      loop.RunTask(StartJobOnce(*client, path, "imports", {},
+                                loop.GetTime() + kCallTimeout)));
   PrintOutcome(arguments, response, GetStringField(response, "job_id"));
   return absl::OkStatus();
 }

@@ -8,7 +8,6 @@
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
 #include "client/session_calls.h"
-#include "client/write_nonce.h"
 #include "rpc/asio_event_loop.h"
 #include "service/service.h"
 
@@ -37,16 +36,9 @@ Task<absl::StatusOr<json::value>> RetrainCollection(
   json::object body = {{"wait", false}};
   if (arguments.list_count) body["list_count"] = *arguments.list_count;
   SIVF_CO_ASSIGN_OR_RETURN(
-      const std::string session_id,
-      co_await OpenSession(*client, path + "/sessions", json::object(),
-                           loop.GetTime() + kCallTimeout));
-  body["session_id"] = session_id;
-  body["sequence_number"] = 1;
-  body["nonce"] = GenerateWriteNonce();
-  const HttpRequest request{"POST", path + "/train", json::serialize(body)};
-  SIVF_CO_ASSIGN_OR_RETURN(
       const json::value job,
-      co_await client->Call(request, loop.GetTime() + kCallTimeout));
+      co_await StartJobOnce(*client, path, "train", body,
+                            loop.GetTime() + kCallTimeout));
   const std::string job_id = GetStringField(job, "job_id");
   ProgressLine progress;
   SIVF_CO_RETURN_IF_ERROR(

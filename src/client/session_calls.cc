@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/json_fields.h"
+#include "client/write_nonce.h"
 
 namespace sivf {
 namespace json = boost::json;
@@ -31,6 +32,23 @@ Task<absl::StatusOr<json::value>> CreateCollectionOnce(
   const HttpRequest request{"PUT", std::move(collection_path),
                             json::serialize(settings)};
   co_return co_await client.Call(request, deadline, options);
+}
+
+Task<absl::StatusOr<json::value>> StartJobOnce(ClusterClient& client,
+                                               std::string collection_path,
+                                               std::string action,
+                                               json::object body,
+                                               MonotonicTime deadline) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const std::string session_id,
+      co_await OpenSession(client, collection_path + "/sessions",
+                           json::object(), deadline));
+  body["session_id"] = session_id;
+  body["sequence_number"] = 1;
+  body["nonce"] = GenerateWriteNonce();
+  const HttpRequest request{"POST", collection_path + "/" + action,
+                            json::serialize(body)};
+  co_return co_await client.Call(request, deadline);
 }
 
 Task<absl::Status> DropCollectionOnce(ClusterClient& client,

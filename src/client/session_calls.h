@@ -24,6 +24,12 @@ Task<absl::StatusOr<boost::json::value>> CreateCollectionOnce(
     boost::json::object settings, MonotonicTime deadline,
     CallOptions options = {});
 
+// Posts `body` to the collection's `action`, such as "train", and yields the
+// response with the one job that all attempts start.
+Task<absl::StatusOr<boost::json::value>> StartJobOnce(
+    ClusterClient& client, std::string collection_path, std::string action,
+    boost::json::object body, MonotonicTime deadline);
+
 // Drops the collection or alias at `collection_path`, and none that is created
 // later.
 Task<absl::Status> DropCollectionOnce(ClusterClient& client,

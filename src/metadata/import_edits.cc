@@ -179,7 +179,7 @@ absl::Status SubmitJobWithRecord(const proto::SubmitJob& command,
       record = **source;
       const proto::Job& earlier = *FindJob(manifest, command.rank_job_id());
       rank_index = GetRankIndex(earlier);
-      if (command.job().rows_precede_job() &&
+      if (command.job().rows_precede_job() && !earlier.rows_precede_job() &&
           !HasRestoreRecord(manifest, earlier)) {
         rank_holder_id = earlier.job_id();
       }

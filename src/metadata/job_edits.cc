@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "metadata/manifest.h"
 #include "metadata/state_limits.h"
@@ -106,6 +107,18 @@ void ExpireOldestFinishedJob(proto::Manifest& manifest) {
   }));
 }
 
+// Returns the unfinished imports whose rank holder is the job `job_id`.
+std::vector<LogIndex> ListSuccessors(const proto::Manifest& manifest,
+                                     LogIndex job_id) {
+  std::vector<LogIndex> job_ids;
+  for (const proto::Job& job : manifest.jobs()) {
+    if (job.rank_holder_id() == job_id && !IsFinished(job)) {
+      job_ids.push_back(job.job_id());
+    }
+  }
+  return job_ids;
+}
+
 bool HasReservedSlot(const proto::SubmitJob& command,
                      const proto::Manifest& manifest) {
   const proto::Job::Kind kind = command.job().kind();
@@ -156,6 +169,11 @@ absl::Status AddImportPart(const proto::AddImportPart& command, LogIndex index,
   SIVF_ASSIGN_OR_RETURN(const proto::Job* const job,
                         EditJob(command.job_id(), index, contents.header));
   SIVF_RETURN_IF_ERROR(CheckUploading(*job));
+  if (!ListSuccessors(contents.header, command.job_id()).empty()) {
+    return absl::AlreadyExistsError(
+        "the job holds the rank of another import, and takes no parts; give "
+        "each input its own job");
+  }
   ImportPartTables& tables = contents.import_parts[command.job_id()];
   ImportPartTable& parts =
       command.has_centroids() ? tables.centroid_parts : tables.parts;
@@ -230,6 +248,12 @@ absl::Status FinishJob(const proto::FinishJob& command, LogIndex index,
   job->clear_progress();
   job->clear_import_record();
   ExpireOldestFinishedJob(manifest);
+  if (command.error_code() == static_cast<int>(absl::StatusCode::kCancelled)) {
+    for (const LogIndex job_id : ListSuccessors(manifest, command.job_id())) {
+      FailJob(job_id, absl::CancelledError(command.error_message()), index,
+              manifest);
+    }
+  }
   return absl::OkStatus();
 }
 

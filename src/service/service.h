@@ -201,6 +201,8 @@ struct WriteIdentity {
   uint64_t sequence_number = 0;
   // Unless 0, distinguishes a retry from another write with the same number.
   uint64_t nonce = 0;
+
+  bool operator==(const WriteIdentity&) const = default;
 };
 
 struct SegmentDescription {
@@ -270,12 +272,15 @@ struct ImportConditions {
   // this one.
   std::string rank_job_id;
   // The rows were read before this call; otherwise, before their part arrives.
-  // See metadata/import_replay.h. With `rank_job_id`, that job succeeds when
-  // this one is published, unless it is committed.
+  // See metadata/import_replay.h. A `rank_job_id` without this condition then
+  // only holds the rank: it takes no parts, its cancellation fails this job,
+  // and it succeeds when this one is published.
   bool rows_precede_job = false;
   // The job fails after this long without a part, a renewal or its commit. 0
   // selects an hour.
   uint32_t idle_timeout_ms = 0;
+  // All attempts with it yield one job.
+  std::optional<WriteIdentity> identity;
 
   bool operator==(const ImportConditions&) const = default;
 };

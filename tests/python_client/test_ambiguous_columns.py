@@ -49,6 +49,8 @@ def test_time_zone_applies_only_to_the_local_times_of_spark(uses_int96: bool) ->
     assert read_attributes("m.parquet", 1, attribute_columns=["instant"]) == [expected]
     expected |= {} if uses_int96 else {"local": "2026-06-01T10:00:00Z"}
     assert read_attributes("m.parquet", 1, **BERLIN) == [expected]
+    options = {"attribute_columns": ["instant"], "attribute_types": {"instant": "keyword"}}
+    assert read_attributes("m.parquet", 1, **options) == [{"instant": "2026-06-01T12:00:00"}]
 
 
 def test_other_int96_timestamps_are_shifted_only_on_confirmation() -> None:
@@ -57,9 +59,35 @@ def test_other_int96_timestamps_are_shifted_only_on_confirmation() -> None:
         read_attributes("m.parquet", 1, **BERLIN)
     rows = read_attributes("m.parquet", 1, attribute_types={"x": "timestamp"}, **BERLIN)
     assert rows == [{"x": "2026-06-01T10:00:00Z"}]
+    assert read_attributes("m.parquet", 1, time_zone="Etc/UTC") == [{"x": "2026-06-01T12:00:00Z"}]
 
 
-def test_invalid_cell_among_local_times_is_named_if_a_time_zone_is_given() -> None:
+@pytest.mark.parametrize("path", ["m.csv", "m.parquet"])
+def test_local_times_without_a_time_zone_need_a_type(path: str) -> None:
+    cells = ["2026-06-01 12:00:00"]
+    with pytest.raises(sivf.InvalidArgumentError, match=r"--time-zone .* --type x=keyword"):
+        read_cells(path, cells)
+    assert read_cells(path, cells, attribute_types={"x": "keyword"}) == cells
+
+
+def test_partition_of_times_needs_a_type() -> None:
+    pq.write_to_dataset(
+        pa.table({"v": [[1.0]], "x": [NOON.replace(tzinfo=datetime.UTC)]}), "rows", ["x"]
+    )
+    with pytest.raises(sivf.InvalidArgumentError, match="--type x=timestamp"):
+        open_dataset("rows").apply_schema({})
+    ((_, _, rows),) = open_dataset("rows", attribute_types={"x": "timestamp"}).read_batches(1)
+    assert rows.attributes == [{"x": "2026-06-01T12:00:00Z"}]
+
+
+def test_shards_with_different_vector_columns_are_refused() -> None:
+    for index, column in enumerate(["image", "text"]):
+        pq.write_table(pa.table({column: [[1.0]]}), f"part-{index}.parquet")
+    with pytest.raises(sivf.InvalidArgumentError, match="column is 'text', expected 'image'"):
+        open_dataset(".")
+
+
+def test_invalid_cell_among_local_times_is_named() -> None:
     cells = ["2026-06-01 12:00:00", "unknown", "2026-06-01T13:00:00Z", "2026-06-01 14:00:00"]
     with pytest.raises(sivf.InvalidArgumentError, match="has times, but row 1 is 'unknown'"):
         read_cells("m.csv", cells, **BERLIN)

@@ -16,7 +16,7 @@ import pytest
 import sivf
 from sivf.exporter import export_collection
 from sivf.importer import ImportOptions, import_dataset, open_dataset
-from support.cluster import run_sivf
+from support.cluster import Cluster, run_sivf
 from support.waiting import wait_until
 
 SCHEMA = {
@@ -162,6 +162,18 @@ def test_import_with_an_earlier_job_keeps_the_writes_since(shared_cluster, clien
     assert (rows.ids.tolist(), rows.vectors[:, 0].tolist()) == ([0, 1, 3], [1, 9, 1])
     result = run_module(shared_cluster, *arguments, "rows.npy", directory=tmp_path)
     assert "has the state succeeded" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("filters", "message"),
+    [(['{"and": []}'] * 2, "--filter is repeated"), (['{"or": [], "or": []}'], "not unique")],
+)
+def test_export_refuses_a_repeated_filter(
+    shared_cluster: Cluster, name: str, tmp_path: Path, filters: list[str], message: str
+) -> None:
+    arguments = ["rows.parquet", "--collection", name, *(f"--filter={text}" for text in filters)]
+    result = run_module(shared_cluster, "_export_command", *arguments, directory=tmp_path)
+    assert (result.returncode, message in result.stderr) == (2, True)
 
 
 def test_import_refuses_the_job_of_another_collection(client, name, other_name, tmp_path):

@@ -17,6 +17,8 @@ from sivf.exporter import export_collection
 from sivf.importer import ImportOptions, Progress, import_dataset, open_dataset
 from sivf.types import AttributeType, Rows
 from support.client import Collection
+from support.cluster import run_sivf
+from support.http_proxy import HttpProxy
 
 SCHEMA: dict[str, AttributeType] = {"seller": "integer", "stock": "integer", "price": "integer"}
 UPDATED_FIELDS = ["stock", "price"]
@@ -24,6 +26,7 @@ ID_COUNT = 60
 VALUE_COUNT = 6
 EXPORT_PAGE_ROWS = 8
 SOLD_OUT = {"field": "stock", "eq": 0}
+ACCEPTED_SEEDS = [0, 1, 2]  # Their first import is not refused.
 CONFLICT_MESSAGE = "a write by filter has tested the attribute"
 
 Attributes = dict[str, Any]
@@ -112,12 +115,13 @@ class Application:
 
 
 def copy_rows(
-    client: sivf.Client, old: sivf.Collection, new: sivf.Collection, application: Application
+    client: sivf.Client,
+    old: sivf.Collection,
+    new: sivf.Collection,
+    application: Application,
+    job_id: str,
 ) -> None:
-    """Performs the steps from the deletion of all rows to the import, beside writes."""
-    new.delete_by_filter({"and": []})
-    application.send_writes(2)
-    job_id = new.open_import()
+    """Performs the export and the import, beside writes."""
     application.send_writes(4)
     export_collection(
         old, "old.parquet", overwrite=True, report_page_rows=lambda _: application.send_writes(2)
@@ -136,9 +140,14 @@ def copy_rows(
 
 
 # With the last three seeds, an unchecked replay of the filters changes rows.
-@pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 11, 79, 109])
+@pytest.mark.parametrize("seed", [*ACCEPTED_SEEDS, 3, 4, 11, 79, 109])
 def test_switch_is_refused_or_keeps_every_write(
-    client: sivf.Client, name: str, new_name: str, seed: int, monkeypatch: pytest.MonkeyPatch
+    client: sivf.Client,
+    name: str,
+    new_name: str,
+    collection: Collection,
+    seed: int,
+    monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr("sivf.exporter.MAX_ROWS_PER_REQUEST", EXPORT_PAGE_ROWS)
     old, new = (client.create_collection(key, 1, attributes=SCHEMA) for key in (name, new_name))
@@ -146,13 +155,17 @@ def test_switch_is_refused_or_keeps_every_write(
     client.set_alias(f"{name}_alias", name)
     application.send_writes(20, dual_write_probability=0.5)  # The gradual deployment.
 
+    new.delete_by_filter({"and": []})
+    application.send_writes(2)
+    job_id = new.open_import()
     try:
-        copy_rows(client, old, new, application)
+        copy_rows(client, old, new, application, job_id)
     except sivf.AlreadyExistsError as error:
-        if CONFLICT_MESSAGE not in str(error):
+        if seed in ACCEPTED_SEEDS or CONFLICT_MESSAGE not in str(error):
             raise
+        collection.client.call("DELETE", f"/v1/jobs/{job_id}")
         application.filter_fields = ["seller"]
-        copy_rows(client, old, new, application)
+        copy_rows(client, old, new, application, new.open_import())
     client.set_alias(f"{name}_alias", new_name)
     assert read_rows(client.get_collection(f"{name}_alias")) == application.expected_rows
 
@@ -292,3 +305,89 @@ def test_repetition_after_a_failed_job_does_not_undo_a_delete(
     Path("state").unlink()
     import_dataset(client, name, open_dataset("rows.parquet"), options)
     assert list(read_rows(products)) == [0, 1, 2, *stored_ids]
+
+
+def test_repetition_after_a_failure_that_the_run_saw_does_not_undo_a_delete(
+    client: sivf.Client, name: str, collection: Collection
+) -> None:
+    products = client.create_collection(name, 1, attributes=SCHEMA)
+    write_shard("rows.parquet", range(3))
+
+    def delete_and_cancel() -> None:
+        products.delete([1])
+        collection.client.call("DELETE", f"/v1/jobs/{client.list_jobs(name)[-1]['job_id']}")
+
+    report_progress = call_once(delete_and_cancel, "uploading")
+    options = ImportOptions(state_file=Path("state"), report_progress=report_progress)
+    for message in ("the job was cancelled", "would undo"):
+        with pytest.raises(sivf.InvalidArgumentError, match=message):
+            import_dataset(client, name, open_dataset("rows.parquet"), options)
+    assert products.count() == 0
+
+
+def test_repetition_after_a_change_of_a_file_mode_keeps_the_rank(
+    client: sivf.Client, name: str
+) -> None:
+    products = client.create_collection(name, 1, attributes=SCHEMA)
+    write_shard("rows.parquet", range(3))
+    run_interrupted_import(client, name)
+    products.delete([1])
+    Path("rows.parquet").chmod(0o400)
+    options = ImportOptions(state_file=Path("state"))
+    import_dataset(client, name, open_dataset("rows.parquet"), options)
+    assert list(read_rows(products)) == [0, 2]
+    assert "uploading" not in {job["state"] for job in client.list_jobs(name)}
+
+
+def test_cancellation_of_the_supplied_job_stops_its_import(
+    client: sivf.Client, name: str, collection: Collection
+) -> None:
+    products = client.create_collection(name, 1, attributes=SCHEMA)
+    job_id = products.open_import()
+    write_shard("rows.parquet", range(3))
+    cancel = call_once(lambda: collection.client.call("DELETE", f"/v1/jobs/{job_id}"), "uploading")
+    options = ImportOptions(job_id=job_id, report_progress=cancel)
+    with pytest.raises(sivf.InvalidArgumentError, match="the job was cancelled"):
+        import_dataset(client, name, open_dataset("rows.parquet"), options)
+    assert products.count() == 0
+
+
+def test_job_either_takes_parts_or_holds_a_rank(
+    client: sivf.Client, name: str, collection: Collection
+) -> None:
+    products = client.create_collection(name, 1, attributes=SCHEMA)
+    write_shard("rows.parquet", range(3))
+    part = encode_import_part(Rows(np.uint64([7]), np.float32([[1]]), []))
+    holder_id, job_id = products.open_import(), products.open_import()
+    run_interrupted_import(client, name, job_id=holder_id)
+    assert collection.client.send("PUT", f"/v1/jobs/{holder_id}/parts/0", part).status == 409
+
+    collection.client.call("PUT", f"/v1/jobs/{job_id}/parts/0", part)
+    with pytest.raises(sivf.AlreadyExistsError, match="has parts"):
+        import_dataset(client, name, open_dataset("rows.parquet"), ImportOptions(job_id=job_id))
+
+
+def test_retried_creation_of_an_import_leaves_one_job(
+    client: sivf.Client, name: str, proxy: HttpProxy
+) -> None:
+    client.create_collection(name, 1, attributes=SCHEMA)
+    write_shard("rows.parquet", range(3))
+    with sivf.Client(proxy.endpoint) as proxied:
+        proxy.drop_next_response("/imports")
+        import_dataset(proxied, name, open_dataset("rows.parquet"))
+    proxy.drop_next_response("/imports")
+    run_sivf("collection", "open-import", name, "--endpoint", proxy.endpoint)
+    states = [job["state"] for job in client.list_jobs(name) if job["kind"] == "import"]
+    assert states == ["succeeded", "uploading"]
+
+
+def test_parts_are_sized_by_the_largest_row(
+    client: sivf.Client, name: str, proxy: HttpProxy, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    max_bytes = 4000
+    monkeypatch.setattr("sivf.importer.job.MAX_PART_ATTRIBUTE_BYTES", max_bytes)
+    pq.write_table(pa.table({"vector": [[1.0]] * 9, "text": ["x" * 1000] * 9}), "rows.parquet")
+    with sivf.Client(proxy.endpoint) as proxied:
+        import_dataset(proxied, name, open_dataset("rows.parquet"))
+    assert max(len(body) for _, body in proxy.requests) < max_bytes
+    assert client.get_collection(name).count() == 9

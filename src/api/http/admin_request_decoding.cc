@@ -231,7 +231,7 @@ absl::StatusOr<JobRequest> DecodeTrainRequest(std::string_view body) {
 absl::StatusOr<ImportConditions> DecodeImportRequest(std::string_view body) {
   ImportConditions conditions;
   std::optional<bool> requires_empty;
-  SIVF_RETURN_IF_ERROR(DecodeObject(
+  SIVF_RETURN_IF_ERROR(DecodeWithIdentity(
       body,
       {{"require_unwritten", MakeBoolDecoder(conditions.requires_unwritten)},
        {"require_empty", MakeBoolDecoder(requires_empty)},
@@ -240,7 +240,8 @@ absl::StatusOr<ImportConditions> DecodeImportRequest(std::string_view body) {
        {"rows_precede_job", MakeBoolDecoder(conditions.rows_precede_job)},
        {"idle_timeout_ms",
         MakeIntegerDecoder(conditions.idle_timeout_ms, 1s / 1ms,
-                           kMaxUploadTimeout / 1ms)}}));
+                           kMaxUploadTimeout / 1ms)}},
+      conditions.identity));
   conditions.requires_empty = requires_empty.value_or(false);
   // This is the request of `sivf restore` 0.3.0, which creates its job before
   // it checks the target, and never ends the restoring state.

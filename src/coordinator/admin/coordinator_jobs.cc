@@ -189,7 +189,7 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
     submit.set_rank_job_id(source.job_id);
   }
   absl::StatusOr<std::string> submitted =
-      co_await CreateEntryHandle(name, command);
+      co_await CreateEntryHandle(name, command, conditions.identity);
   if (absl::IsAborted(submitted.status())) {
     SIVF_CO_ASSIGN_OR_RETURN(const CollectionPointer collection,
                              co_await FollowAlias(name, deadline));
@@ -213,6 +213,14 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
   if (rank_collection_id.has_value() &&
       *rank_collection_id != job.collection->GetId()) {
     status = MakeUnknownJobError(conditions.rank_job_id);
+  }
+  const proto::Job* holder = stored == nullptr
+                                 ? nullptr
+                                 : FindJob(*manifest, stored->rank_holder_id());
+  if (status.ok() && holder != nullptr &&
+      holder->parts_size() + holder->centroid_parts_size() > 0) {
+    status = absl::AlreadyExistsError(
+        "rank_job_id has parts, expected none; give each input its own job");
   }
   const bool is_created_by_restore = IsCreatedByRestore(
       *directory_.GetView(), *job.collection, conditions.restore_token);

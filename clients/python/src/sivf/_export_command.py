@@ -23,10 +23,16 @@ DESCRIPTION = """Writes the rows of a collection to a Parquet file, which sivf-i
 unchanged. A read-only key suffices. A row that is written meanwhile may have either value."""
 
 
+def make_json_object(members: list[tuple[str, object]]) -> dict[str, object]:
+    if len(fields := dict(members)) < len(members):
+        raise ValueError(f"the names {[name for name, _ in members]} are not unique")
+    return fields
+
+
 def parse_filter(text: str) -> object:
     try:
         # A float could round a fraction to an integer.
-        clause = json.loads(text, parse_float=Decimal)
+        clause = json.loads(text, parse_float=Decimal, object_pairs_hook=make_json_object)
     except ValueError as error:
         raise argparse.ArgumentTypeError(f"expected JSON: {error}") from None
     if not isinstance(clause, dict):
@@ -39,10 +45,19 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("file", metavar="FILE", help="the Parquet file to create")
     add("--collection", required=True, help="a collection or an alias")
-    add("--filter", type=parse_filter, help='in JSON, such as {"field": "price", "lt": 20}')
+    add(
+        "--filter",
+        type=parse_filter,
+        action="append",
+        help='in JSON, such as {"field": "price", "lt": 20}',
+    )
     add("--overwrite", action="store_true", help="replace FILE if it exists")
     add_client_options(parser)
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    arguments.filter, *other_filters = arguments.filter or [None]
+    if other_filters:
+        parser.error('--filter is repeated; combine the filters with {"and": [...]}')
+    return arguments
 
 
 def run_export(arguments: argparse.Namespace) -> None:

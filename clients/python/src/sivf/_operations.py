@@ -336,7 +336,7 @@ class CollectionOperations:
 
         The job expires after an hour without a part or a renewal.
         """
-        return str((yield from self._post("imports", {}))["job_id"])
+        return (yield from self._start_job("imports", {}))
 
     def compact(self, *, full: bool = False) -> Operation[None]:
         """Returns once all earlier rows are indexed. `full` also merges the segments."""
@@ -395,9 +395,13 @@ class CollectionOperations:
         )
 
     def _run_job(self, action: str, fields: Mapping[str, object]) -> Operation[None]:
-        path = f"{self._path}/{action}"
-        _, response = yield from self._write_first_batch("POST", path, {**fields, "wait": False})
-        yield from wait_for_job(self._dispatcher, response["job_id"])
+        job_id = yield from self._start_job(action, {**fields, "wait": False})
+        yield from wait_for_job(self._dispatcher, job_id)
+
+    def _start_job(self, action: str, fields: Mapping[str, object]) -> Operation[str]:
+        """The session keeps a delayed or repeated attempt from starting a second job."""
+        _, response = yield from self._write_first_batch("POST", f"{self._path}/{action}", fields)
+        return str(response["job_id"])
 
     def _write_batches(
         self, action: str, field_name: str, batches: Iterable[Sequence[object]]

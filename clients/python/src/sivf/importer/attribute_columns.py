@@ -54,34 +54,32 @@ def infer_attribute_type(
 
 
 def check_inferred_type(
-    sources: Sequence[ColumnSource | None],
-    name: str,
-    attribute_type: AttributeType,
-    has_time_zone: bool,
+    sources: Sequence[ColumnSource | None], name: str, attribute_type: AttributeType
 ) -> None:
     """Raises InvalidArgumentError if the text of the column `name` also suggests another type."""
     if attribute_type == "float":
         _check_distinct_floats(sources, name)
     if attribute_type != "keyword":
         return
-    for source in sources:
-        if source is not None and not isinstance(source, TextFile):
-            _check_no_time_strings(source, name, has_time_zone)
     # A typed file's strings show that the column has no numbers.
     if all(source.is_text for source in sources if source):
         files = [source for source in sources if isinstance(source, TextFile)]
-        check_keyword_column(name, [file.match_counts[name] for file in files], has_time_zone)
+        check_keyword_column(name, [file.match_counts[name] for file in files])
+    for source in sources:
+        if source is not None and (not isinstance(source, TextFile) or source.has_only_times(name)):
+            _check_no_time_strings(source, name)
 
 
-def _check_no_time_strings(source: ColumnSource, name: str, has_time_zone: bool) -> None:
-    """A filter would compare them as text, whatever their offsets."""
+def _check_no_time_strings(source: ColumnSource, name: str) -> None:
+    """A filter would compare them as text, whatever their offsets and separators."""
     if source.export_description is not None and name in source.export_description.attributes:
         return
     with report_file_errors(source.path):
-        if text := find_prevalent_time(source.read_text_sample(name), has_time_zone):
+        if text := find_prevalent_time(source.read_text_sample(name)):
             raise InvalidArgumentError(
                 f"column {name!r} has times as strings, such as {text!r}; give --type"
-                f" {name}=timestamp, or keep them as text with --type {name}=keyword"
+                f" {name}=timestamp, with --time-zone if they have no offset, or keep them as text"
+                f" with --type {name}=keyword"
             )
 
 
@@ -117,7 +115,10 @@ def read_attribute_column(
     """
     may_be_code = not is_type_given and source.may_have_codes(name)
     with report_file_errors(source.path):
-        may_shift = attribute_type == "timestamp" and time_zone not in (None, datetime.UTC)
+        if name in source.utc_time_columns:
+            time_zone = datetime.UTC
+        is_utc = time_zone is None or time_zone.utcoffset(None) == datetime.timedelta()
+        may_shift = attribute_type == "timestamp" and not is_utc
         if may_shift and name in source.ambiguous_time_columns and not is_type_given:
             raise InvalidArgumentError(
                 f"column {name!r} has INT96 timestamps, which Hive writes in UTC and Impala as"

@@ -167,7 +167,7 @@ class Dataset:
         for name, attribute_type in types.items():
             if name not in schema and name not in self.typed_columns:
                 sources = [shard.find_source(name) for shard in self.shards]
-                check_inferred_type(sources, name, attribute_type, self.time_zone is not None)
+                check_inferred_type(sources, name, attribute_type)
         return dataclasses.replace(self, attribute_types=types)
 
     def read_batches(
@@ -499,12 +499,24 @@ def _open_shards(
         shards.append(Shard(vectors, metadata, columns, path_partition, versions))
     if not shards:
         raise InvalidArgumentError(f"the {len(vector_paths)} vector files have no rows")
+    _check_one_vector_column(shards)
     check_distinct_storage([shard.vectors for shard in shards])
     shards[-1].versions.extend(empty_file_versions)
     columns_of_metadata = frozenset(
         name for shard in shards if shard.metadata for name in shard.metadata.column_types
     )
     return [dataclasses.replace(shard, metadata_columns=columns_of_metadata) for shard in shards]
+
+
+def _check_one_vector_column(shards: list[Shard]) -> None:
+    """Each Parquet file detects its own, and different columns may come from different models."""
+    files = [shard.vectors for shard in shards if isinstance(shard.vectors, ParquetVectors)]
+    for file in files:
+        if file.column != files[0].column:
+            raise InvalidArgumentError(
+                f"{file.path}: the vector column is {file.column!r}, expected {files[0].column!r}"
+                f" as in {files[0].path}; import the files separately"
+            )
 
 
 def _check_equal_partitions(actual: Partition, expected: Partition, vector_path: Path) -> None:

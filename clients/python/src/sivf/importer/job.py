@@ -17,14 +17,13 @@ import orjson
 
 from sivf._encoding import encode_fields, encode_import_part, encode_json
 from sivf._operations import wait_for_job
-from sivf._validation import check_attributes, check_vectors, convert_path, make_collection_path
+from sivf._validation import check_attributes, check_vectors, convert_path
 from sivf.client import Client
 from sivf.errors import (
     AlreadyExistsError,
     InvalidArgumentError,
     NotFoundError,
     SivfError,
-    decode_error,
 )
 from sivf.importer.dataset import Dataset
 from sivf.importer.file_errors import report_file_errors
@@ -35,8 +34,6 @@ from sivf.types import AttributeType, CollectionInfo, Metric, Rows
 MAX_PART_VECTOR_BYTES = 24 << 20
 MAX_PART_ATTRIBUTE_BYTES = 39 << 20
 MAX_PART_ROWS_WITH_ATTRIBUTES = 8192
-# Fits the largest attributes, even if JSON escapes each of their bytes with six.
-MAX_PART_ROWS_WITH_LARGE_ATTRIBUTES = 1536
 CONCURRENT_UPLOAD_COUNT = 4
 PART_SERVER_TIMEOUT_S = 60.0
 # A job expires after an hour without a part, and checking the rows may take longer.
@@ -59,7 +56,7 @@ class ImportOptions:
     segment_rows: int | None = None
     max_part_rows: int | None = None
     allow_repeated_ids: bool = False  # If true, the last row of an ID wins.
-    # Records the upload, so that an equal call resumes it. Deleted once the job has ended.
+    # Records the upload, so that an equal call resumes it. Only a failed job leaves it behind.
     state_file: Path | None = None
     report_progress: Callable[[Progress], None] = lambda progress: None
     # A result of `Collection.open_import`. The import then begins with that call, so it undoes no
@@ -97,7 +94,8 @@ def import_dataset(
     before a collection is created or a row is uploaded. If the collection was absent, a write
     that precedes the import's job raises AlreadyExistsError.
 
-    `dataset` may be a function that opens it. The import then begins before any file is read.
+    `dataset` may be a function that opens existing files. The import then begins before any is
+    read. For files that are yet to be written, give `ImportOptions.job_id`.
     """
     options = options or ImportOptions()
     job = (
@@ -133,21 +131,27 @@ class _ReservedJob:
 
     def __init__(self, client: Client, name: str) -> None:
         self._transport = client._transport
-        self._path = f"{make_collection_path(name)}/imports"
+        self._collection = client.get_collection(name)
         self._job_id: str | None = None
+        self._is_outdated = False  # The reserved job has parts of an earlier run.
 
     def reserve(self) -> None:
         """Creates the job now, if the collection exists."""
         with contextlib.suppress(NotFoundError):
             self._job_id = self._create_job(require_unwritten=False)
 
+    def inherit_rank(self, job_id: str) -> None:
+        """Makes `take` replace the job of an earlier run, and undo no write since that began."""
+        self.close()
+        self._job_id, self._is_outdated = job_id, True
+
     def take(self, requires_empty: bool) -> str:
         """Returns a job that undoes no write since `reserve`, and which the caller must finish."""
         if self._job_id is None:
             return self._create_job(require_unwritten=True, require_empty=requires_empty)
-        if requires_empty:
+        if requires_empty or self._is_outdated:
             job_id = self._create_job(
-                require_unwritten=False, require_empty=True, rank_job_id=self._job_id
+                require_unwritten=False, require_empty=requires_empty, rank_job_id=self._job_id
             )
             self.close()
             return job_id
@@ -165,8 +169,8 @@ class _ReservedJob:
                 self._call("DELETE", f"/v1/jobs/{job_id}")
 
     def _create_job(self, **conditions: bool | str) -> str:
-        body = encode_json({**conditions, "rows_precede_job": True})
-        return str(self._call("POST", self._path, body)["job_id"])
+        fields = {**conditions, "rows_precede_job": True}
+        return self._transport.run(self._collection._operations._start_job("imports", fields))
 
     def _call(self, method: str, path: str, body: bytes | None = None) -> Any:
         return self._transport.run(self._transport.dispatcher.call(method, path, body))
@@ -183,7 +187,6 @@ class _SuppliedJob(_ReservedJob):
         super().__init__(client, name)
         if not re.fullmatch(r"[\w-]+", job_id, re.ASCII):
             raise InvalidArgumentError(f"--job is {job_id!r}, expected the ID of an import job")
-        self._collection = client.get_collection(name)
         self._supplied_id = job_id
         self._renewal_time = time.monotonic()
 
@@ -313,12 +316,15 @@ class _Importer:
             ) from None
 
     def _resume_job(self, state: _State, job_state: str | None, digest: str) -> bool:
-        """Returns whether the job of `state` continues. Cancels an outdated one."""
+        """Returns whether the job of `state` continues. An outdated one is cancelled."""
         has_current_parts = state.status_digest == self._compute_status_digest()
         if state.input_digest == digest and (has_current_parts or job_state != "uploading"):
             return True
-        self._call("DELETE", f"/v1/jobs/{state.job_id}")
-        self._delete_state()
+        if state.input_digest == digest and self._options.job_id is None:
+            self._job.inherit_rank(state.job_id)
+        else:
+            self._call("DELETE", f"/v1/jobs/{state.job_id}")
+            self._delete_state()
         return False
 
     def _is_published(self, state: _State) -> bool:
@@ -395,7 +401,8 @@ class _Importer:
         try:
             self._check_rows(info["metric"], info["attributes"], state.job_id)
         except BaseException:
-            self._cancel_job(state)
+            with contextlib.suppress(SivfError):  # The job would also expire.
+                self._call("DELETE", f"/v1/jobs/{state.job_id}")
             raise
         return state
 
@@ -436,8 +443,9 @@ class _Importer:
                 check_vectors(rows.vectors, metric, first_row)
             with report_file_errors(shard.paths[-1]):
                 check_attributes(rows.attributes, schema, first_row, is_import=True)
-            if len(encode_json(rows.attributes)) > MAX_PART_ATTRIBUTE_BYTES:
-                self._part_rows = min(self._part_rows, MAX_PART_ROWS_WITH_LARGE_ATTRIBUTES)
+            if rows.attributes:
+                max_row_bytes = max(map(len, map(encode_json, rows.attributes))) + len(",")
+                self._part_rows = min(self._part_rows, MAX_PART_ATTRIBUTE_BYTES // max_row_bytes)
             if checks_ids:
                 ids[row_count : row_count + len(rows.ids)] = rows.ids
             row_count += len(rows.ids)
@@ -504,12 +512,12 @@ class _Importer:
     def _cancel_job(self, state: _State) -> str:
         """Returns a sentence about the outcome. A job may publish before its cancellation."""
         with contextlib.suppress(SivfError):
+            # The state of a job that failed by itself remains, since a repetition must know of it.
+            if self._get_job_state(state) == "failed":
+                return "No row was imported."
             self._call("DELETE", f"/v1/jobs/{state.job_id}")
-            job = self._call("GET", f"/v1/jobs/{state.job_id}")
-            # The error of such a job advises a repetition, which must know of this run.
-            if not (job["state"] == "failed" and decode_error(job["error"]).retryable):
-                self._delete_state()
-            is_published = job["state"] == "succeeded"
+            is_published = self._get_job_state(state) == "succeeded"
+            self._delete_state()
             return "All rows were imported." if is_published else "No row was imported."
         return f"The job could not be cancelled; see its outcome at /v1/jobs/{state.job_id}."
 

@@ -51,17 +51,14 @@ def count_matches(path: Path, column: Any, has_numbers: bool = True) -> dict[str
     return {
         "quantities": count_kind(is_plain_number | is_quantity, is_quantity),
         "numbers": count_kind(is_plain_number, ~(is_plain_number if has_fractions else is_number)),
-        "timestamps": count_kind(is_timestamp, ~is_timestamp),
         "times": count_kind(is_time, ~is_time),
+        "timestamps": count_kind(is_timestamp, ~is_timestamp),
     }
 
 
-def check_keyword_column(
-    name: str, file_counts: Sequence[dict[str, MatchCounts]], has_time_zone: bool
-) -> None:
+def check_keyword_column(name: str, file_counts: Sequence[dict[str, MatchCounts]]) -> None:
     """Raises InvalidArgumentError if one kind has half of the cells or most distinct values."""
-    # A time zone makes timestamps of the times without an offset too.
-    for kind in ("numbers", "quantities", "times" if has_time_zone else "timestamps"):
+    for kind in ("numbers", "quantities", "times", "timestamps"):
         counts = [kinds[kind] for kinds in file_counts]
         is_prevalent = any(count.has_match for count in counts) and (
             sum(count.cell_surplus for count in counts) >= 0

@@ -39,7 +39,8 @@ class ColumnSource(abc.ABC):
     is_text = False  # If so, the strings are parsed as the attribute's type.
     omits_empty_columns = False  # If so, an absent column is one without values.
     export_description: ExportDescription | None = None
-    # Timestamps without a zone that some writers of the format store in UTC, others as local times.
+    # Timestamps without a zone that are in UTC, and those that only some writers store in UTC.
+    utc_time_columns: frozenset[str] = frozenset()
     ambiguous_time_columns: frozenset[str] = frozenset()
 
     @abc.abstractmethod
@@ -105,14 +106,13 @@ class ParquetFile(ColumnSource):
             }
             self.export_description = read_export_description(file.schema_arrow)
             self._range_columns = _read_range_columns(file.schema_arrow)
-            self._utc_types = _read_spark_instant_types(file.schema_arrow)
+            self.utc_time_columns = _read_spark_instant_columns(file.schema_arrow)
             columns = map(file.schema.column, range(file.metadata.num_columns))
             self.ambiguous_time_columns = frozenset(
                 column.path
                 for column in columns
-                if column.physical_type == "INT96" and column.path not in self._utc_types
+                if column.physical_type == "INT96" and column.path not in self.utc_time_columns
             )
-        self.column_types |= self._utc_types
         self.column_types |= dict.fromkeys(self._range_columns, pa.int64())
 
     def get_column_type(self, name: str) -> pa.DataType:
@@ -213,8 +213,6 @@ class ParquetFile(ColumnSource):
                 {
                     name: pa.array(self._range_columns[name][rows], pa.int64())
                     if name in self._range_columns
-                    else table[name].cast(self._utc_types[name])
-                    if name in self._utc_types
                     else table[name]
                     for name in names
                 }
@@ -305,20 +303,15 @@ def _read_range_columns(schema: pa.Schema) -> dict[str, range]:
     }
 
 
-def _read_spark_instant_types(schema: pa.Schema) -> dict[str, pa.DataType]:
-    """Returns the types of the columns that Spark wrote in UTC, and Arrow reads without a zone."""
+def _read_spark_instant_columns(schema: pa.Schema) -> frozenset[str]:
+    """Returns the columns that Spark wrote in UTC, and Arrow reads without a zone."""
     if (text := (schema.metadata or {}).get(SPARK_SCHEMA_KEY)) is None:
-        return {}
+        return frozenset()
     try:
         fields = orjson.loads(text)["fields"]
-        names = {field["name"] for field in fields if field["type"] == "timestamp"}
+        return frozenset(field["name"] for field in fields if field["type"] == "timestamp")
     except (orjson.JSONDecodeError, KeyError, TypeError):
-        return {}  # Spark before 1.2 wrote no JSON.
-    return {
-        field.name: pa.timestamp(field.type.unit, "UTC")
-        for field in schema
-        if field.name in names and pa.types.is_timestamp(field.type) and field.type.tz is None
-    }
+        return frozenset()  # Spark before 1.2 wrote no JSON.
 
 
 def _check_no_null(table: pa.Table, name: str, first_row: int) -> None:

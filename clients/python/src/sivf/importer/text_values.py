@@ -106,9 +106,9 @@ def are_all_times(values: Any) -> bool:
     return len(values) > 0 and _match_all(values, TIME_PATTERN)
 
 
-def find_prevalent_time(values: Any, has_time_zone: bool) -> str | None:
-    """Returns one of `values` that could become a timestamp, if at least half of them could."""
-    times = _select_matches(values, TIME_PATTERN if has_time_zone else TIMESTAMP_PATTERN)
+def find_prevalent_time(values: Any) -> str | None:
+    """Returns one of `values` that is a date with a time, if at least half of them are."""
+    times = _select_matches(values, TIME_PATTERN)
     return str(times[0].as_py()) if 2 * len(times) >= len(values) > 0 else None
 
 
