@@ -212,3 +212,11 @@ def test_import_refuses_id_files_in_another_order(collection, tmp_path):
     result = run_client_command("import", collection, *arguments, check=False)
     assert "give the ID files in the order of the vector files" in result.stderr
     assert collection.client.send("GET", collection.path).status == 404
+
+
+def test_edit_command_sends_a_nonce(collection: Collection) -> None:
+    collection.create(1)
+    with HttpProxy(collection.client) as proxy:
+        target = ["--endpoint", proxy.endpoint, "--collection", collection.name]
+        run_sivf("delete", *target, "--ids", "[1]")
+        assert json.loads(proxy.get_bodies("/delete")[0])["nonce"] != 0

@@ -8,6 +8,7 @@
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
 #include "client/session_calls.h"
+#include "client/write_nonce.h"
 #include "rpc/asio_event_loop.h"
 
 namespace sivf {
@@ -41,8 +42,10 @@ absl::Status WriteAndPrint(const EditArguments& arguments,
   SIVF_ASSIGN_OR_RETURN(
       const std::string session_id,
       loop.RunTask(OpenSession(*client, path + "/sessions", {}, deadline)));
-  std::string request = json::serialize(
-      json::object{{"session_id", session_id}, {"sequence_number", 1}});
+  std::string request =
+      json::serialize(json::object{{"session_id", session_id},
+                                   {"sequence_number", 1},
+                                   {"nonce", GenerateWriteNonce()}});
   for (const auto& [name, text] :
        {std::pair("ids", arguments.ids), std::pair("rows", arguments.rows),
         std::pair("filter", arguments.filter),
