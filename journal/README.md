@@ -536,7 +536,13 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [urgent-fold-exceeds-disk](bug-urgent-fold-exceeds-disk.md),
 [applied-request-refused-after-drain](bug-applied-request-refused-after-drain.md),
 [commit-on-departed-holders](bug-commit-on-departed-holders.md),
+[absent-worker-refuses-writes](bug-absent-worker-refuses-writes.md),
+[cut-link-fails-imports](bug-cut-link-fails-imports.md),
 [cut-link-to-controller-stops-jobs](bug-cut-link-to-controller-stops-jobs.md),
+[outages-add-up](bug-outages-add-up.md),
+[part-with-one-copy](bug-part-with-one-copy.md),
+[read-errors-fail-import](bug-read-errors-fail-import.md),
+[unrestorable-copy](bug-unrestorable-copy.md),
 [drain-leaves-too-few-nodes](bug-drain-leaves-too-few-nodes.md),
 [drain-races-with-replication-factor](bug-drain-races-with-replication-factor.md),
 [expired-job-gets-404](bug-expired-job-gets-404.md),

@@ -61,4 +61,4 @@ One run each, with three nodes on three cores of a loaded machine. The figures o
 ## Open
 
 Blocked tails are bounded, so their upserts are refused in the end: with one of three nodes down and `replication_factor` 3, bulk loads at 7/6 of the limit and
-small writes at 4/3. Only the flush to fewer workers would avoid that. `tests/known_bugs/test_blocked_tails.py` is expected to fail.
+small writes at 4/3. [The flush to fewer workers](bug-absent-worker-refuses-writes.md) has since ended that.

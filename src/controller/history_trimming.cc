@@ -144,7 +144,8 @@ Task<absl::Status> ChangeFolder::FoldNextSegments(Term& term) {
                            GetEditIndex(segment));
   };
   // The default segment has the base index and the edit index 0.
-  if (is_overdue({}) && SelectWorkers(term).ok()) {
+  if (is_overdue({}) &&
+      SelectWorkers({.term = term, .allows_fewer_workers = true}).ok()) {
     const std::vector<SegmentId> due_ids = GetSegmentIds(inputs);
     // Repair may be far off, so one live holder suffices now.
     for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
@@ -225,9 +226,11 @@ Task<absl::Status> SpillNextImportRecord(Term& term) {
                         })
           ->job_id();
   // An attempt that cannot succeed would still add two log entries.
-  SIVF_CO_RETURN_IF_ERROR(SelectWorkers(term).status());
-  co_return co_await SpillWrites(term, job_id,
-                                 IsOverdue(snapshot, spilled_index));
+  const bool is_urgent = IsOverdue(snapshot, spilled_index);
+  SIVF_CO_RETURN_IF_ERROR(
+      SelectWorkers({.term = term, .allows_fewer_workers = is_urgent})
+          .status());
+  co_return co_await SpillWrites(term, job_id, is_urgent);
 }
 
 }  // namespace sivf

@@ -140,6 +140,8 @@ struct Scope {
   bool reclaims_space = false;
   // A worker whose disk stays full is left out if two copies remain.
   bool allows_fewer_holders = false;
+  // Writes depend on the work, so two live workers suffice. Requires the above.
+  bool allows_fewer_workers = false;
   // If set, returns whether to give up a call to a node after the given time.
   std::function<bool(const NodeId&, Duration)> abandons_call;
 };

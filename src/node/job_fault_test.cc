@@ -15,7 +15,6 @@ namespace sivf {
 namespace {
 
 using absl::StatusCode;
-using ::testing::SizeIs;
 
 constexpr const char* kName = MaintainedCollection::kName;
 constexpr size_t kNodeCount = 3;
@@ -83,6 +82,28 @@ class SingleFaultTest : public testing::TestWithParam<uint64_t> {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, SingleFaultTest,
                          testing::Range<uint64_t>(1, 3));
+
+TEST_P(SingleFaultTest, RefusesAPartThatOnlyOneWorkerCanStore) {
+  ASSERT_OK_AND_ASSIGN(const std::string job_id,
+                       collection_.Call(&Service::StartImport, kName));
+  // These disks keep room for the log, but not for the part.
+  for (const size_t node : {controller_, worker_}) {
+    nodes_.GetFileSystem(node).SetCapacity(1 << 20);
+  }
+  EXPECT_THAT(collection_.Call(&Service::AddImportPart,
+                               ImportPart{job_id, 0, false,
+                                          collection_.GenerateRows(0, 40'000)}),
+              IsError(StatusCode::kResourceExhausted, "disk space"));
+}
+
+TEST_P(SingleFaultTest, NodeWithAFullDiskStoresPartsOnTwoOthers) {
+  nodes_.GetFileSystem(worker_).SetCapacity(1 << 20);
+  ASSERT_OK(
+      collection_.UploadParts(worker_, {collection_.GenerateRows(0, 40'000)}));
+  EXPECT_THAT(GetLastPartHolders(),
+              testing::UnorderedElementsAre(nodes_.GetNodeId(controller_),
+                                            nodes_.GetNodeId(client_)));
+}
 
 TEST_P(SingleFaultTest, ImportsAndRetrainsOnAllWorkersWithoutALinkToOne) {
   RequireAllWorkers();
@@ -155,6 +176,33 @@ TEST_P(SingleFaultTest, ReplacesACopyThatItsHolderCannotRewrite) {
   nodes_.RunFor(30s);
   EXPECT_TRUE(has_two_intact_copies());
   collection_.VerifyRows();
+}
+
+TEST(AbsentWorkerTest, DeletesContinueWithFewerWorkersThanReplicationFactor) {
+  constexpr size_t kRowCount = 6000;
+  constexpr size_t kDeletedRowCount = 100;  // Per request.
+  MaintainedCollection::Options options{.node_count = kNodeCount};
+  options.controller.state_limits.set_max_change_count(1000);
+  MaintainedCollection collection(options);
+  SimulatedNodes& nodes = collection.GetNodes();
+  ASSERT_OK(collection.Call(&Service::UpdateCollection, kName,
+                            SettingsUpdate{.replication_factor = kNodeCount}));
+  ASSERT_OK(collection.WaitForJob(
+      collection.StartImport({collection.GenerateRows(0, kRowCount)})));
+  const size_t worker = (collection.GetClientIndex() + 1) % kNodeCount;
+  nodes.CrashNode(worker);
+  nodes.RunFor(15s);
+  for (RowId id = 0; id < kRowCount; id += 2 * kDeletedRowCount) {
+    collection.DeleteRows(id, kDeletedRowCount);
+    nodes.RunFor(2s);
+  }
+  nodes.StartNode(worker);
+  nodes.RunFor(30s);
+  for (const proto::SegmentInfo& segment :
+       collection.GetManifest().segments()) {
+    EXPECT_EQ(segment.node_ids_size(), kNodeCount);
+  }
+  collection.VerifyRows();
 }
 
 }  // namespace

@@ -79,6 +79,13 @@ class TailBudgetTest : public testing::Test {
     return names;
   }
 
+  void DisableFlushes(const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      EXPECT_OK(nodes_.Call(0, &Service::UpdateCollection, name,
+                            SettingsUpdate{.auto_compaction = false}));
+    }
+  }
+
   // Retries each ResourceExhausted for up to `timeout`.
   absl::Status UpsertBatchWithRetries(const std::string& name,
                                       size_t batch_index = 0,
@@ -155,16 +162,37 @@ TEST_F(TailBudgetTest, RefusalFlushesTailsWhoseFlushIsNotDue) {
   }
 }
 
-TEST_F(TailBudgetTest, TrainedTailsWithTooFewWorkersStarveNoOther) {
+TEST_F(TailBudgetTest, LoadContinuesWithFewerWorkersThanTheReplicationFactor) {
+  const std::vector<std::string> names = {
+      CreateTrainedCollections(1, /*replication_factor=*/3).front(),
+      CreateCollections(1, /*list_count=*/0, /*replication_factor=*/3).front()};
+  nodes_.CrashNode(2);
+  nodes_.RunFor(15s);
+  for (const std::string& name : names) {
+    for (int i = 0; i < 30; ++i) ASSERT_OK(UpsertBatchWithRetries(name, i));
+  }
+  nodes_.StartNode(2);
+  nodes_.RunFor(30s);
+  for (const auto& [id, collection] :
+       nodes_.GetNode(0).GetRegistry().GetCollections()) {
+    for (const proto::SegmentInfo& segment :
+         collection->GetLatestSnapshot().manifest->segments()) {
+      EXPECT_EQ(segment.node_ids_size(), 3);
+    }
+  }
+}
+
+TEST_F(TailBudgetTest, TrainedTailsThatCannotBeFlushedStarveNoOther) {
   const std::string name = CreateTrainedCollections(1).front();
   const std::vector<std::string> blocked_names =
       CreateTrainedCollections(8, /*replication_factor=*/3);
+  DisableFlushes(blocked_names);
   nodes_.CrashNode(2);
   nodes_.RunFor(15s);
   for (const std::string& blocked_name : blocked_names) {
     EXPECT_THAT(UpsertUntilRefused(blocked_name),
                 IsError(absl::StatusCode::kResourceExhausted,
-                        "fewer than replication_factor workers"));
+                        "auto_compaction is off"));
   }
   EXPECT_LT(CountStoredTailBytes(), 1.4 * kLimitBytes);
   for (int i = 0; i < 20; ++i) {
@@ -172,10 +200,11 @@ TEST_F(TailBudgetTest, TrainedTailsWithTooFewWorkersStarveNoOther) {
   }
 }
 
-TEST_F(TailBudgetTest, BulkLoadsWithTooFewWorkersLeaveRoomForSmallUpserts) {
+TEST_F(TailBudgetTest, BulkLoadsThatCannotBeFlushedLeaveRoomForSmallUpserts) {
   const std::vector<std::string> names =
       CreateCollections(40, /*list_count=*/0, /*replication_factor=*/3);
   ASSERT_OK(UpsertBatch(names[0].c_str(), 0));
+  DisableFlushes(names);
   nodes_.CrashNode(2);
   nodes_.RunFor(15s);
   absl::Status status;
@@ -285,11 +314,12 @@ TEST_F(TailBudgetTest, AdmitsASmallUpsertWhileTrainingsAreSlow) {
   EXPECT_OK(nodes_.UpsertRows(0, names.back(), row));
 }
 
-TEST_F(TailBudgetTest, TailsWithTooFewWorkersRefuseNoUpsertIntoOthers) {
+TEST_F(TailBudgetTest, TailsThatCannotBeFlushedRefuseNoUpsertIntoOthers) {
   const std::vector<std::string> blocked_names =
       CreateCollections(40, /*list_count=*/1, /*replication_factor=*/3);
   const std::vector<std::string> names =
       CreateCollections(40, /*list_count=*/0);
+  DisableFlushes(blocked_names);
   nodes_.CrashNode(2);
   nodes_.RunFor(15s);
   absl::Status status;

@@ -33,7 +33,7 @@ Task<absl::StatusOr<proto::AssignedTailRows>> AssignPartition(
 Task<absl::StatusOr<std::vector<proto::AssignedTailRows>>> TryAssignTail(
     const Scope& scope, const proto::ModelInfo& model, uint64_t row_count,
     Pacing pacing) {
-  SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
+  SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope));
   proto::AssignTailRowsRequest request;
   request.set_max_index(scope.owner_id);
   *request.mutable_model() = model;
@@ -123,6 +123,7 @@ Task<absl::Status> FlushTail(const Transaction& transaction,
   scope.reclaims_space = true;
   scope.allows_fewer_holders = true;
   const auto manifest = scope.term.GetManifest();
+  scope.allows_fewer_workers = IsFlushRequested(*manifest);
   const TaskInput input = MakeTailInput(
       transaction.GetId(),
       scope.term.GetCollection()->GetLatestSnapshot().tail.GetRowCount());

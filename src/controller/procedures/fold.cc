@@ -40,6 +40,7 @@ Task<absl::Status> FoldChanges(Term& term, std::vector<SegmentId> segment_ids,
   Scope scope = transaction->GetScope();
   scope.reclaims_space = is_urgent;
   scope.allows_fewer_holders = is_urgent;
+  scope.allows_fewer_workers = is_urgent;
   const Segments& targets = transaction->GetSegments();
   SIVF_CO_ASSIGN_OR_RETURN(
       Segments segments,

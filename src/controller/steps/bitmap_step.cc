@@ -47,7 +47,7 @@ Task<absl::StatusOr<Segments>> TryReplaceBitmaps(const Scope& scope,
   for (auto& [segment, destinations] : copies) {
     if (destinations.empty()) continue;
     if (workers.empty()) {
-      SIVF_CO_ASSIGN_OR_RETURN(workers, SelectWorkers(scope.term));
+      SIVF_CO_ASSIGN_OR_RETURN(workers, SelectWorkers(scope));
     }
     const size_t removed_count = std::erase_if(
         destinations,

@@ -71,7 +71,7 @@ class SegmentBuilder {
   Task<absl::StatusOr<Segments>> TryBuildInput(const Scope& scope,
                                                const TaskInput& input,
                                                const NodeId& idle_node_id) {
-    SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(term_));
+    SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope));
     const uint64_t reserved_row_count =
         std::min(input.row_count, plan_.max_segment_rows);
     NodeIds holders = input.shard_node_ids;

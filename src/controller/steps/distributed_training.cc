@@ -250,7 +250,7 @@ Task<absl::StatusOr<proto::BuildModelResponse>> TrainOnManyWorkers(
     const proto::BuildModelRequest& request) {
   const Semaphore::Permit turn =
       co_await scope.term.GetContext().training_turn.Acquire();
-  SIVF_CO_ASSIGN_OR_RETURN(const NodeIds worker_ids, SelectWorkers(scope.term));
+  SIVF_CO_ASSIGN_OR_RETURN(const NodeIds worker_ids, SelectWorkers(scope));
   Training training(scope, input, request, worker_ids);
   auto response = co_await training.Train();
   co_await training.ReleaseWorkers();

@@ -163,7 +163,8 @@ Task<absl::Status> InstallModel(const Scope& scope,
   const size_t replication_factor =
       scope.term.GetManifest()->settings().replication_factor();
   if (scope.allows_fewer_holders && copy_count >= kMinReplicationFactor &&
-      copy_count + full_disk_count >= replication_factor) {
+      (scope.allows_fewer_workers ||
+       copy_count + full_disk_count >= replication_factor)) {
     co_return absl::OkStatus();
   }
   if (copy_count >= replication_factor) co_return absl::OkStatus();

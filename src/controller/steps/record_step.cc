@@ -25,7 +25,7 @@ using Extension = absl::StatusOr<proto::ExtendImportRecord>;
 // Makes one attempt to write files for the record of the import `job_id`.
 Task<Extension> WriteRecordFiles(const Scope& scope, LogIndex job_id,
                                  const Segments& segments) {
-  SIVF_CO_ASSIGN_OR_RETURN(NodeIds workers, SelectWorkers(scope.term));
+  SIVF_CO_ASSIGN_OR_RETURN(NodeIds workers, SelectWorkers(scope));
   if (scope.allows_fewer_holders) {
     workers = scope.term.GetNodes().SelectResponsive(std::move(workers),
                                                      kMinReplicationFactor);
@@ -103,6 +103,7 @@ Task<absl::Status> SpillWrites(Term& term, LogIndex job_id, bool is_urgent) {
                            co_await LockSegments(term, {}));
   Scope scope = transaction->GetScope();
   scope.allows_fewer_holders = is_urgent;
+  scope.allows_fewer_workers = is_urgent;
   proto::Command command;
   SIVF_CO_ASSIGN_OR_RETURN(*command.mutable_extend_import_record(),
                            co_await WriteRecordFiles(scope, job_id, {}));

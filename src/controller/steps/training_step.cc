@@ -53,7 +53,7 @@ Task<absl::StatusOr<proto::BuildModelResponse>> WriteModel(
 Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
     const Scope& scope, const TaskInput& input, uint32_t list_count,
     const TaskInput& indexed_rows) {
-  SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope.term));
+  SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope));
   proto::BuildModelRequest request;
   request.mutable_indexed_sources()->Add(indexed_rows.sources.begin(),
                                          indexed_rows.sources.end());

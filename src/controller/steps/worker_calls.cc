@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/strings/str_join.h"
+#include "metadata/transaction_edits.h"
 
 namespace sivf {
 namespace {
@@ -18,6 +19,20 @@ constexpr double kMultiplicationsPerSecond = 2e9;
 constexpr uint64_t kRowCopyCost = 4096;
 constexpr Duration kMaxTaskTimeout = 24h;
 constexpr int kMaxTimeoutFactor = 32;
+
+absl::StatusOr<NodeIds> SelectWorkersWithMinimum(const Term& term,
+                                                 size_t min_count) {
+  const size_t replication_factor =
+      term.GetManifest()->settings().replication_factor();
+  NodeIds workers = term.GetNodes().SelectResponsive(
+      term.GetNodes().GetLiveWorkers(), replication_factor);
+  if (workers.size() < min_count) {
+    return absl::UnavailableError(
+        absl::StrFormat("%d workers are live, but replication_factor is %d",
+                        workers.size(), replication_factor));
+  }
+  return workers;
+}
 
 }  // namespace
 
@@ -92,16 +107,13 @@ absl::Status RecordCallFailure(const Scope& scope, const NodeId& node_id,
 }  // namespace internal
 
 absl::StatusOr<NodeIds> SelectWorkers(const Term& term) {
-  const size_t replication_factor =
-      term.GetManifest()->settings().replication_factor();
-  NodeIds workers = term.GetNodes().SelectResponsive(
-      term.GetNodes().GetLiveWorkers(), replication_factor);
-  if (workers.size() < replication_factor) {
-    return absl::UnavailableError(
-        absl::StrFormat("%d workers are live, but replication_factor is %d",
-                        workers.size(), replication_factor));
-  }
-  return workers;
+  return SelectWorkersWithMinimum(
+      term, term.GetManifest()->settings().replication_factor());
+}
+
+absl::StatusOr<NodeIds> SelectWorkers(const Scope& scope) {
+  if (!scope.allows_fewer_workers) return SelectWorkers(scope.term);
+  return SelectWorkersWithMinimum(scope.term, kMinReplicationFactor);
 }
 
 absl::StatusOr<std::map<NodeId, std::vector<size_t>>> AssignToHolders(

@@ -138,6 +138,9 @@ Task<absl::StatusOr<std::vector<T>>> CollectResults(
 // recently if possible, or Unavailable if there are too few.
 absl::StatusOr<NodeIds> SelectWorkers(const Term& term);
 
+// As above, but two workers suffice with `allows_fewer_workers`.
+absl::StatusOr<NodeIds> SelectWorkers(const Scope& scope);
+
 // Assigns each segment to one of its live holders, balanced by rows. Returns
 // the indexes into `segments` per holder, or Unavailable if a segment has none.
 absl::StatusOr<std::map<NodeId, std::vector<size_t>>> AssignToHolders(

@@ -4,7 +4,6 @@
 #include <random>
 #include <utility>
 
-#include "base/logging.h"
 #include "cluster/zone_map.h"
 #include "metadata/job_edits.h"
 #include "metadata/task_methods.h"
@@ -14,8 +13,12 @@ namespace sivf {
 namespace {
 
 constexpr Duration kPingTimeout = 1s;
-constexpr Duration kCopyTimeout = 15s;
-constexpr size_t kMaxCopyAttempts = 3;
+constexpr Duration kBaseCopyTimeout = 15s;
+constexpr Duration kCopyTimeoutPerByte = 500ns;
+constexpr size_t kMaxAttempts = 3;  // For the first holder, and for each copy.
+
+// Leaves room in a message for the envelope of a relay.
+constexpr size_t kMaxStagedBytes = kMaxMessageBytes - (size_t{1} << 20);
 
 // Returns the live workers in random order, but this node first. Without a
 // lease this node is last, since the controller takes its parts for lost.
@@ -43,44 +46,95 @@ std::vector<NodeId> ListStagingNodes(const NodeContext& context,
   return node_ids;
 }
 
-Task<bool> IsDiskResponsive(const NodeContext& context, NodeId node_id) {
-  const auto ping = co_await context.GetRpc().Call(
-      node_id, kPing, {}, context.loop.GetTime() + kPingTimeout);
-  co_return ping.ok() && !ping->is_disk_stalled();
-}
+// The attempts to store one part on two workers.
+class PartStaging {
+ public:
+  PartStaging(const NodeContext& context, Rpc rpc, ZoneMap zones,
+              const proto::StageImportPartRequest& request,
+              MonotonicTime deadline, proto::ImportPartInfo& part)
+      : loop_(context.loop),
+        rpc_(rpc),
+        zones_(std::move(zones)),
+        request_(request),
+        deadline_(deadline),
+        part_(part) {}
 
-// Yields the index of the first responsive node, or else 0.
-Task<size_t> FindResponsiveNode(const NodeContext& context,
-                                const std::vector<NodeId>& node_ids) {
-  for (size_t i = 0; i < node_ids.size(); ++i) {
-    if (co_await IsDiskResponsive(context, node_ids[i])) co_return i;
+  // Every copy reads from the first holder, so a failure of all copies may be
+  // that holder's. Requires at least two `node_ids`.
+  Task<absl::Status> StoreOnTwoWorkers(std::vector<NodeId> node_ids) {
+    absl::Status status;
+    for (size_t attempt = 0; attempt < kMaxAttempts && node_ids.size() > 1;
+         ++attempt) {
+      part_.set_node_id(co_await TakeResponsiveNode(node_ids));
+      const auto response = co_await rpc_.Call(
+          part_.node_id(), kStageImportPart, request_, deadline_);
+      status = response.status();
+      if (status.ok()) {
+        *part_.mutable_file() = response->file();
+        status = co_await CopyPart(node_ids);
+      }
+      if (IsFinal(status)) break;
+    }
+    co_return status;
   }
-  co_return 0;
-}
 
-// Sets `copy_node_id` to the first of `candidates` that copies `part`.
-Task<absl::Status> CopyPart(const NodeContext& context,
-                            const proto::StageImportPartRequest& staged,
-                            std::vector<NodeId> candidates,
-                            MonotonicTime deadline,
-                            proto::ImportPartInfo& part) {
-  proto::InstallFilesRequest request;
-  request.mutable_scope()->set_collection_id(staged.collection_id());
-  request.mutable_scope()->set_owner_id(staged.job_id());
-  request.mutable_scope()->set_is_growth(true);
-  *request.add_parts() = part;
-  absl::Status status = absl::UnavailableError("no other worker responds");
-  for (const NodeId& node_id : candidates) {
-    if (!co_await IsDiskResponsive(context, node_id)) continue;
-    const auto response = co_await context.GetRpc().Call(
-        node_id, kInstallFiles, request,
-        std::min(deadline, context.loop.GetTime() + kCopyTimeout));
-    status = response.status();
-    if (status.ok()) part.set_copy_node_id(node_id);
-    if (status.ok() || absl::IsAborted(status)) break;
+ private:
+  // Aborted means that the job has ended.
+  bool IsFinal(const absl::Status& status) const {
+    return status.ok() || absl::IsAborted(status) ||
+           absl::IsInvalidArgument(status) || loop_.GetTime() >= deadline_;
   }
-  co_return status;
-}
+
+  // Removes and yields the first node with a responsive disk, or else the first
+  // node: an import can slow all disks. Moves the skipped nodes to the end.
+  Task<NodeId> TakeResponsiveNode(std::vector<NodeId>& node_ids) const {
+    for (size_t i = 0; i < node_ids.size() && node_ids.size() > 1; ++i) {
+      const auto ping = co_await rpc_.Call(
+          node_ids.front(), kPing, {},
+          std::min(deadline_, loop_.GetTime() + kPingTimeout));
+      if (ping.ok() && !ping->is_disk_stalled()) break;
+      std::ranges::rotate(node_ids, node_ids.begin() + 1);
+    }
+    NodeId node_id = std::move(node_ids.front());
+    node_ids.erase(node_ids.begin());
+    co_return node_id;
+  }
+
+  // Sets `copy_node_id` to the one of `node_ids` that has copied the part.
+  Task<absl::Status> CopyPart(std::vector<NodeId> node_ids) {
+    node_ids.insert(node_ids.begin(), part_.node_id());
+    node_ids = zones_.OrderByZone(node_ids);
+    node_ids.erase(node_ids.begin());
+    proto::InstallFilesRequest request;
+    request.mutable_scope()->set_collection_id(request_.collection_id());
+    request.mutable_scope()->set_owner_id(request_.job_id());
+    request.mutable_scope()->set_is_growth(true);
+    *request.add_parts() = part_;
+    const Duration timeout =
+        kBaseCopyTimeout + (part_.file().byte_count() * kCopyTimeoutPerByte);
+    absl::Status status;
+    for (size_t attempt = 0; attempt < kMaxAttempts && !node_ids.empty();
+         ++attempt) {
+      const NodeId node_id = co_await TakeResponsiveNode(node_ids);
+      const auto response =
+          co_await rpc_.Call(node_id, kInstallFiles, request,
+                             std::min(deadline_, loop_.GetTime() + timeout));
+      status = response.status();
+      if (status.ok()) part_.set_copy_node_id(node_id);
+      if (IsFinal(status)) break;
+    }
+    co_return AddContext(
+        status, absl::StrFormat("copying part %d from node %s to a second one",
+                                part_.part_index(), part_.node_id()));
+  }
+
+  EventLoop& loop_;
+  const Rpc rpc_;
+  const ZoneMap zones_;
+  const proto::StageImportPartRequest& request_;
+  const MonotonicTime deadline_;
+  proto::ImportPartInfo& part_;
+};
 
 }  // namespace
 
@@ -90,32 +144,23 @@ Task<absl::Status> StagePart(const NodeContext& context,
                              const proto::StageImportPartRequest& request,
                              MonotonicTime deadline,
                              proto::ImportPartInfo& part) {
+  if (const size_t byte_count = request.ByteSizeLong();
+      byte_count > kMaxStagedBytes) {
+    co_return absl::InvalidArgumentError(absl::StrFormat(
+        "the rows of part %d take %d bytes as stored, expected at most %d; an "
+        "element of an integer[] takes 10, so upload fewer rows per part",
+        part.part_index(), byte_count, kMaxStagedBytes));
+  }
   std::vector<NodeId> node_ids =
       ListStagingNodes(context, directory, is_local_node_reachable);
-  if (node_ids.empty()) co_return absl::UnavailableError("no worker is live");
-  const size_t holder_index = co_await FindResponsiveNode(context, node_ids);
-  part.set_node_id(node_ids[holder_index]);
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const proto::StageImportPartResponse response,
-      co_await context.GetRpc().Call(part.node_id(), kStageImportPart, request,
-                                     deadline));
-  *part.mutable_file() = response.file();
-
-  std::rotate(node_ids.begin(),
-              node_ids.begin() + static_cast<ptrdiff_t>(holder_index),
-              node_ids.end());
-  node_ids = ZoneMap(*directory.GetView(), &Member::AcceptsSegments)
-                 .OrderByZone(node_ids);
-  node_ids.erase(node_ids.begin());
-  node_ids.resize(std::min(node_ids.size(), kMaxCopyAttempts));
-  const absl::Status status =
-      co_await CopyPart(context, request, std::move(node_ids), deadline, part);
-  if (absl::IsAborted(status)) co_return status;
-  if (!status.ok()) {
-    LogWarning("part %d of job %d is only on node %s: %s", part.part_index(),
-               request.job_id(), part.node_id(), GetMessage(status));
+  if (node_ids.size() < 2) {
+    co_return absl::UnavailableError(absl::StrFormat(
+        "%d workers are live, but a part is stored on 2", node_ids.size()));
   }
-  co_return absl::OkStatus();
+  PartStaging staging(context, context.GetRpc(),
+                      {*directory.GetView(), &Member::AcceptsSegments}, request,
+                      deadline, part);
+  co_return co_await staging.StoreOnTwoWorkers(std::move(node_ids));
 }
 
 Task<absl::Status> PartLogger::LogPart(std::shared_ptr<Collection> collection,

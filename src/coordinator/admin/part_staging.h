@@ -17,8 +17,8 @@
 namespace sivf {
 
 // Stores the rows of `request` on a worker, which is this node if possible, and
-// copies them to a second one if any accepts them. Sets the file and the
-// holders of `part`.
+// copies them to a second one. Sets the file and the holders of `part`. Yields
+// OK only with both copies, and InvalidArgument if no message can hold them.
 Task<absl::Status> StagePart(const NodeContext& context,
                              const ClusterDirectory& directory,
                              bool is_local_node_reachable,

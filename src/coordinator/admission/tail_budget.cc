@@ -8,6 +8,7 @@
 #include "metadata/manifest.h"
 #include "metadata/snapshot_memory.h"
 #include "metadata/state_limits.h"
+#include "metadata/transaction_edits.h"
 
 namespace sivf {
 namespace {
@@ -165,8 +166,8 @@ std::string_view TailBudget::FindFlushObstacle(const Collection& collection,
   if (!manifest.settings().auto_compaction()) {
     return "auto_compaction is off; call compact";
   }
-  if (worker_count < manifest.settings().replication_factor()) {
-    return "fewer than replication_factor workers are live";
+  if (worker_count < kMinReplicationFactor) {
+    return "fewer than 2 workers are live";
   }
   if (AwaitsImportedModel(manifest)) return "its first import is running";
   if (!IsFlushRequested(manifest)) return "";
