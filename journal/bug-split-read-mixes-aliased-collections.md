@@ -10,6 +10,7 @@
 the call, up to four times; a drop and an export still fail. Responses of writes have no such field, because a session already binds a write to one collection.
 
 **Cost.** 35 bytes per response or search result. A split read sends two requests fewer, and an export one fewer per page.
+Through an alias, on 5,000 × 32 rows and a loaded machine, three alternating runs had medians of 0.38 to 0.50 ms for a search (0.4.0: 0.44 to 0.51), and 17 to 18 ms for a batch of 1,024 (17 to 21).
 
 **A mistake.** The new result type of `/get` fell to the default overload of the response budget, so large gets were not counted. Two tests of `api_test` showed it.
 

@@ -8,4 +8,5 @@
 
 **Fix.** When too few members serve, it plans the restart again.
 
-**Test.** `test_up_restarts_a_member_that_exits_meanwhile`.
+**Test.** `test_up_restarts_a_member_that_exits_meanwhile`. One run failed on 0.4.0 in 3 of 7 tries, so it has three.
+Pausing the followers before the leader's SIGTERM was meant to make it deterministic, but failed in none of 8.

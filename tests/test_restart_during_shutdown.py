@@ -3,6 +3,8 @@
 import signal
 from collections.abc import Callable
 
+import pytest
+
 from support.cluster import Cluster
 from support.processes import send_signal
 from support.waiting import wait_until
@@ -10,7 +12,11 @@ from support.waiting import wait_until
 MEMBER_NAMES = ("etcd0", "etcd1", "etcd2")
 
 
-def test_up_restarts_a_member_that_exits_meanwhile(start_cluster: Callable[..., Cluster]) -> None:
+# In about half of the runs, the leader still forms a quorum with a restarted member.
+@pytest.mark.parametrize("_run_index", range(3))
+def test_up_restarts_a_member_that_exits_meanwhile(
+    start_cluster: Callable[..., Cluster], _run_index: int
+) -> None:
     cluster = start_cluster()
     members = [cluster.get_process(name) for name in MEMBER_NAMES]
     for name in MEMBER_NAMES:
