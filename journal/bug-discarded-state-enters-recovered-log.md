@@ -15,4 +15,4 @@ A history number in each command was rejected: a leader accepts only proposals o
 
 **Cost.** Such requests get 503, and running jobs resume as after a failover.
 
-**Tests.** `WriteOfTheFormerHistoryDoesNotEnterTheNewOne` and `TransactionOfTheFormerHistoryIsNotCommitted`.
+**Tests.** `WriteOfTheFormerHistoryDoesNotEnterTheNewOne`, `PartOfTheFormerHistoryDoesNotEnterTheNewOne` and `TransactionOfTheFormerHistoryIsNotCommitted`.

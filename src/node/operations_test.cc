@@ -348,9 +348,8 @@ TEST_P(OperationsTest, NodeThatAppliedLostWritesAgreesAfterRecovery) {
   ASSERT_TRUE(nodes_.WaitUntilReady());
   for (size_t node = 0; node < kNodeCount; ++node) {
     EXPECT_EQ(GetRowCount(node), kRowCount + 3 - CountDiscardedRows(recovery));
-    ASSERT_OK_AND_ASSIGN(
-        const RowBatch rows,
-        nodes_.Call(node, &Service::GetRows, kName, lost_rows.ids));
+    ASSERT_OK_AND_ASSIGN(const auto rows, nodes_.Call(node, &Service::GetRows,
+                                                      kName, lost_rows.ids));
     EXPECT_THAT(rows.ids, IsEmpty());
     EXPECT_GT(nodes_.Call(node, &Service::DescribeCollection, kName)
                   ->segments.back()

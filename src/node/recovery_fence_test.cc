@@ -280,6 +280,28 @@ TEST_P(RecoveryFenceTest, WriteOfTheFormerHistoryDoesNotEnterTheNewOne) {
   EXPECT_OK(UpsertRow(former));
 }
 
+TEST_P(RecoveryFenceTest, PartOfTheFormerHistoryDoesNotEnterTheNewOne) {
+  ASSERT_OK_AND_ASSIGN(const std::string job_id,
+                       collection_.UploadParts(4, {}));
+  nodes_.RunFor(1s);
+  const NodeContext& context = nodes_.GetContext(4);
+  auto& disk = dynamic_cast<SimulatedExecutor&>(context.disk_executor);
+  const ImportPart part{job_id, 0, false, collection_.GenerateRows(100, 1)};
+  absl::Status status = absl::UnknownError("the call is pending");
+  // Its encoding outlasts the recovery.
+  disk.SetExtraDelay(30s);
+  Spawn(context.loop, nodes_.GetService(4).AddImportPart(part),
+        [&](absl::Status result) { status = std::move(result); });
+  nodes_.RunFor(100ms);
+  disk.SetExtraDelay(0s);
+  CutOff({replicas_[0], replicas_[1]});
+  ASSERT_OK(Recover(3));
+  ASSERT_TRUE(nodes_.RunUntil([&] { return !absl::IsUnknown(status); }, 1min));
+  EXPECT_THAT(status,
+              IsError(absl::StatusCode::kUnavailable, "forced recovery"));
+  EXPECT_OK(nodes_.Call(4, &Service::AddImportPart, part));
+}
+
 // Its output may reflect discarded entries.
 TEST_P(RecoveryFenceTest, TransactionOfTheFormerHistoryIsNotCommitted) {
   const size_t controller = collection_.FindController().value();

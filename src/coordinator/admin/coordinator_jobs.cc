@@ -283,6 +283,7 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   request.set_collection_id(job.collection->GetId());
   request.set_job_id(job.job_id);
   const auto manifest = job.collection->GetLatestSnapshot().manifest;
+  const LogIndex encoding_index = job.collection->GetLatestSnapshot().index;
   proto::Command extension;
   AttributeSchema& raised_schema =
       *extension.mutable_update_settings()->mutable_added_attributes();
@@ -305,6 +306,7 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   }
   // Every reader of the part then has a valid bound on the size of its rows.
   if (!raised_schema.empty()) {
+    SIVF_CO_RETURN_IF_ERROR(job.collection->CheckHistory(encoding_index));
     SIVF_CO_RETURN_IF_ERROR(
         (co_await job.collection->Propose(extension, deadline)).status());
   }
@@ -317,7 +319,7 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   // If the job has ended, the log rejects the command and states why.
   if (!status.ok() && !absl::IsAborted(status)) co_return status;
   co_return co_await part_logger_.LogPart(job.collection, std::move(addition),
-                                          deadline);
+                                          encoding_index, deadline);
 }
 
 Task<absl::Status> Coordinator::CommitImport(std::string job_id,

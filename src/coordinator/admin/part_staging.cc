@@ -165,8 +165,9 @@ Task<absl::Status> StagePart(const NodeContext& context,
 
 Task<absl::Status> PartLogger::LogPart(std::shared_ptr<Collection> collection,
                                        proto::AddImportPart addition,
+                                       LogIndex snapshot_index,
                                        MonotonicTime deadline) {
-  Batch batch;
+  Batch batch{.snapshot_index = snapshot_index};
   *batch.command.mutable_add_import_part() = addition;
   // The log rejects this part, and would reject the others of its batch.
   if (addition.part().part_index() >= kMaxImportPartCount) {
@@ -178,14 +179,17 @@ Task<absl::Status> PartLogger::LogPart(std::shared_ptr<Collection> collection,
   if (Batch* waiting = queue.waiting_batch) {
     *waiting->command.mutable_add_import_part()->add_further_parts() =
         addition.part();
+    waiting->snapshot_index = std::min(waiting->snapshot_index, snapshot_index);
     const Promise<absl::Status> result = waiting->results.emplace_back(loop_);
     co_return co_await result;
   }
   queue.waiting_batch = &batch;
   const Semaphore::Permit turn = co_await queue.turn.Acquire();
   queue.waiting_batch = nullptr;
-  const absl::Status status =
-      (co_await collection->Propose(batch.command, deadline)).status();
+  absl::Status status = collection->CheckHistory(batch.snapshot_index);
+  if (status.ok()) {
+    status = (co_await collection->Propose(batch.command, deadline)).status();
+  }
   for (const Promise<absl::Status>& result : batch.results) {
     result.Resolve(status);
   }

@@ -32,14 +32,16 @@ class PartLogger {
  public:
   explicit PartLogger(EventLoop& loop) : loop_(loop) {}
 
-  // Yields the result of the entry that has `addition`.
+  // Yields the result of the entry that has `addition`, whose rows were
+  // encoded with the snapshot of `snapshot_index`.
   Task<absl::Status> LogPart(std::shared_ptr<Collection> collection,
                              proto::AddImportPart addition,
-                             MonotonicTime deadline);
+                             LogIndex snapshot_index, MonotonicTime deadline);
 
  private:
   struct Batch {
     proto::Command command;
+    LogIndex snapshot_index = 0;                 // The lowest of its parts.
     std::vector<Promise<absl::Status>> results;  // One per further part.
   };
 
