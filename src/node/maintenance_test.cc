@@ -251,6 +251,8 @@ TEST(ImportTest, PublishesNothingOnlyWhenBothCopiesOfAPartAreLost) {
     for (const size_t victim : victims) {
       if (restarts) nodes.StartNode(victim);
     }
+    const bool are_lost_on_live_nodes = restarts && lost_count == 2;
+    if (are_lost_on_live_nodes) ASSERT_TRUE(nodes.WaitUntilReady());
     ASSERT_OK(collection.Call(&Service::CommitImport, job_id,
                               ImportOptions{.part_count = 1}));
     if (lost_count == 1) {
@@ -258,7 +260,9 @@ TEST(ImportTest, PublishesNothingOnlyWhenBothCopiesOfAPartAreLost) {
       collection.ExpectRows(rows);
     } else {
       EXPECT_THAT(collection.WaitForJob(job_id),
-                  IsError(absl::StatusCode::kDataLoss, "part 0 of the import"));
+                  IsError(absl::StatusCode::kDataLoss,
+                          are_lost_on_live_nodes ? "lost part 0 of the import"
+                                                 : "part 0 of the import"));
     }
     collection.VerifyRows();
   }
