@@ -13,6 +13,10 @@ DIRECTORY = Path(__file__).parent
 REPOSITORY = DIRECTORY.parents[1]
 # The rows whose expected failure is a C++ test, with its file and its name.
 CPP_TESTS = {
+    "A batch's scan of fresh rows takes 7 MB": (
+        "src/tail/tail_memory_test.cc",
+        "ScratchMemoryDoesNotGrowWithRowCount",
+    ),
     "A rollback of etcd can revive replaced log replicas": (
         "src/node/recovery_fence_test.cc",
         "RolledBackStoreRevivesNoPairWhileTheOtherVotersAreDown",
