@@ -228,6 +228,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [large-backup-exceeds-part-limit](bug-large-backup-exceeds-part-limit.md),
 [older-restore-misses-recall](bug-older-restore-misses-recall.md),
 [previous-restore-command-blocks-reads](bug-previous-restore-command-blocks-reads.md),
+[recovery-ignores-lost-record](bug-recovery-ignores-lost-record.md),
 [repeated-restore-undoes-early-delete](bug-repeated-restore-undoes-early-delete.md),
 [restarted-holder-ignores-pinned-segment](bug-restarted-holder-ignores-pinned-segment.md),
 [restore-accepts-other-settings](bug-restore-accepts-other-settings.md),

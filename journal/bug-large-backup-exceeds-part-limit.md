@@ -12,7 +12,14 @@ Their limit rises from 2 MiB to 63 MiB within 4,032 parts, and fewer are then up
 
 **Rejected.** Splitting a planned range when it turns out too large would have to read it first, which is unbounded. It would also make the threads of a stream wait for each other's uploads.
 
-**Cost.** The parts of one segment no longer go to one node.
+**Cost.** The parts of one segment no longer go to one node. Both commands alternated against three nodes on three shared cores, at dimension 128 and in `row_range`:
+
+| Rows | Input | Release 0.4.0 | Now |
+|---|---|---|---|
+| 10,000 | Directory | 1.19 to 1.23 s | 1.26 to 1.36 s |
+| 10,000 | Stream | 1.15 to 1.30 s | 1.20 to 1.43 s |
+| 400,000 | Directory | 8.4 to 9.5 s | 8.4 to 8.9 s |
+| 400,000 | Stream | 8.9 to 9.7 s | 8.7 to 9.4 s |
 
 **Tests.** `test_part_count_follows_the_bytes_and_not_the_largest_row` and `ImportPlanTest.HalfFullPartsHoldThreeBillionRowsWithAnyAttributes`. A restore of 3 billion rows was not run.
 

@@ -12,8 +12,8 @@
 
 **Cause.** The record of writes belonged to a job, which could end before the state did, and which only one `restore_token` inherited. For 5, the command required the backup's exact settings.
 
-**Fix.** [The collection owns the record](restore-record.md). For a restoring collection, the command compares only the settings that `PATCH` cannot change, an explicit `--replication-factor`,
-and the backup's own attributes.
+**Fix.** [The collection owns the record](restore-record.md). For the backup that started the state, the command compares only the settings that `PATCH` cannot change, and an explicit `--replication-factor`.
+A first version did so for every backup, and an independent model-run test showed that another backup then silently lost its settings. It now needs equal ones, and declares its further attributes.
 
 **Tests.** `tests/test_restore_record.py`, `RestoreRecordTest`, and `EditSimulationTest.WritesWinOverRepeatedAndCompetingRestores`, which runs cancelled, expired, failed and competing restores beside all five writes, imports and faults.
 

@@ -80,6 +80,21 @@ def test_patched_settings_win_over_the_backup(failed_restore):
     assert {name: description[name] for name in settings} == settings
 
 
+def test_another_backup_adds_its_attributes_and_needs_equal_settings(collection, failed_restore):
+    restored, _, expected_rows = failed_restore
+    patch = {"attributes": {"size": "integer"}, "target_recall": 0.9}
+    collection.client.call("PATCH", collection.path, patch)
+    collection.post("update", rows=[{"id": 3, "attributes": {"size": 4}}])
+    stream = run_with_stream("backup", collection).stdout
+
+    refusal = run_with_stream("restore", restored, input=stream)
+    assert b"exists with other settings: target_recall;" in refusal.stderr
+    restored.client.call("PATCH", restored.path, {"target_recall": 0.9})
+    restore_stream(restored, stream)
+    assert restored.post("get", ids=[3, 7])["rows"] == collection.post("get", ids=[3])["rows"]
+    assert restored.describe()["row_count"] == len(expected_rows)
+
+
 @pytest.mark.parametrize("is_update_first", [False, True])
 def test_newer_backup_is_refused_only_if_a_filter_could_select_other_rows(
     collection,

@@ -57,7 +57,13 @@ bool PrintLoss(const std::string& name, const json::value& loss) {
 
 void PrintRecovery(const json::value& collection, bool is_complete) {
   const std::string name = GetStringField(collection, "name");
-  if (!PrintLoss(name, collection) && is_complete) {
+  const bool has_loss = PrintLoss(name, collection);
+  if (GetCountField(collection, "lost_record_file_count") > 0) {
+    absl::PrintF(
+        "%s: the record of the writes since its restore began is incomplete; "
+        "a restore into it may undo them.\n",
+        name);
+  } else if (!has_loss && is_complete) {
     absl::PrintF("%s: nothing to discard.\n", name);
   }
   for (const json::value& loss : GetArrayField(collection, "earlier_losses")) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <boost/json/serialize.hpp>
 #include <utility>
 #include <vector>
 
@@ -72,30 +73,32 @@ absl::StatusOr<json::value> CreateCollection(const ClusterEndpoints& endpoints,
                            loop.GetTime() + kCollectionCallTimeout));
 }
 
-bool ContainsAttributes(const json::value& declared,
-                        const json::value& expected) {
-  return expected.is_object() &&
-         std::ranges::all_of(expected.get_object(), [&](const auto& attribute) {
-           return GetField(declared, attribute.key()) == attribute.value();
-         });
+json::object GetAttributes(const json::value& settings) {
+  const json::value& attributes = GetField(settings, "attributes");
+  return attributes.is_object() ? attributes.get_object() : json::object();
 }
 
 // A PUT also accepts the settings that a collection was created with, so this
-// compares its current ones with the backup's. In a restoring collection, a
-// PATCH wins over the backup, like any other write.
+// compares its current ones with the backup's. A restoring collection may have
+// other attributes. If this backup has started that state, it had the backup's
+// settings then, and a PATCH since wins like any other write.
 absl::Status CheckCurrentSettings(const json::value& collection,
                                   const BackupSource& backup,
                                   const RestoreSettings& settings) {
   json::object expected = GetSettings(backup, std::nullopt);
   // The backups of release 0.1.0 lack this setting.
   expected.emplace("target_recall", kDefaultTargetRecall);
-  if (GetBoolField(collection, "restoring")) {
+  if (GetStringField(collection, "restore_token") == backup.GetRestoreToken()) {
     for (const std::string_view name : kMutableSettings) expected.erase(name);
-    if (ContainsAttributes(GetField(collection, "attributes"),
-                           expected["attributes"]) ||
-        expected["attributes"].is_null()) {
-      expected.erase("attributes");
-    }
+  }
+  const auto has_other_type = [&](const json::key_value_pair& attribute) {
+    const json::value& type =
+        GetField(GetField(collection, "attributes"), attribute.key());
+    return !type.is_null() && type != attribute.value();
+  };
+  if (GetBoolField(collection, "restoring") &&
+      std::ranges::none_of(GetAttributes(expected), has_other_type)) {
+    expected.erase("attributes");
   }
   if (settings.replication_factor.has_value()) {
     expected["replication_factor"] = *settings.replication_factor;
@@ -132,17 +135,38 @@ absl::Status CheckTarget(const json::value& collection,
       GetStringField(collection, "name")));
 }
 
-// Verifies the files, then creates the collection unless it has existed.
+// Declares the backup's attributes that a restoring collection lacks.
+absl::Status AddMissingAttributes(const ClusterEndpoints& endpoints,
+                                  const std::string& collection_path,
+                                  const json::value& collection,
+                                  const BackupSource& backup) {
+  json::object missing =
+      GetAttributes(GetField(backup.GetManifest(), "settings"));
+  for (const auto& [name, type] : GetAttributes(collection))
+    missing.erase(name);
+  if (missing.empty()) return absl::OkStatus();
+  return CallCluster(endpoints,
+                     {"PATCH", collection_path,
+                      json::serialize(json::object{{"attributes", missing}})},
+                     kCollectionCallTimeout)
+      .status();
+}
+
+// Verifies the files, then creates the collection if `target` is null.
 // `job_id` is empty unless the restore has a job already.
 absl::StatusOr<BackupSource::Readers> PrepareImport(
     const ClusterEndpoints& endpoints, const RestoreSettings& settings,
-    BackupSource& backup, const std::string& collection_path, bool has_existed,
-    const std::string& job_id) {
+    BackupSource& backup, const std::string& collection_path,
+    const json::value& target, const std::string& job_id) {
   std::optional<ImportRenewer> renewer;
   if (!job_id.empty()) renewer.emplace(endpoints, job_id);
   SIVF_ASSIGN_OR_RETURN(BackupSource::Readers readers,
                         backup.OpenReaders(settings.report_progress));
-  if (has_existed) return readers;
+  if (!target.is_null()) {
+    SIVF_RETURN_IF_ERROR(
+        AddMissingAttributes(endpoints, collection_path, target, backup));
+    return readers;
+  }
   // Without a job, the import would replace the rows of a collection that
   // another client has created meanwhile.
   SIVF_ASSIGN_OR_RETURN(const json::value created,
@@ -201,7 +225,7 @@ absl::StatusOr<BackupSummary> RestoreCollection(
     }
   }
   const absl::StatusOr<BackupSource::Readers> readers = PrepareImport(
-      endpoints, settings, backup, collection_path, exists, job_id);
+      endpoints, settings, backup, collection_path, target, job_id);
   // Release 0.4.0 accepted more centroids than a model may have.
   const bool has_model = readers.ok() &&
                          readers->centroids->GetRowCount() > 0 &&

@@ -28,8 +28,8 @@ struct RestoreSettings {
 // is verified while it is imported.
 //
 // Returns AlreadyExists if the collection has rows, a model or other settings.
-// A restoring collection accepts any backup whose rows fit its settings, and
-// the writes since it began restoring win.
+// A restoring collection may have rows and other attributes, and the writes
+// since it began restoring win.
 absl::StatusOr<BackupSummary> RestoreCollection(
     const ClusterEndpoints& endpoints, const RestoreSettings& settings);
 

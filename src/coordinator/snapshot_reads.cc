@@ -17,6 +17,7 @@
 #include "coordinator/fanout/scan_cost.h"
 #include "coordinator/request_checks.h"
 #include "metadata/manifest.h"
+#include "metadata/restore_edits.h"
 #include "rpc/rpc.h"
 
 namespace sivf {
@@ -311,6 +312,9 @@ Task<absl::StatusOr<CollectionDescription>> DescribeSnapshot(
       .max_list_row_count = std::ranges::max(list_row_counts),
       .default_probe_count = manifest.calibration().probe_count()};
   description.is_restoring = manifest.is_restoring();
+  if (const proto::Job* record = FindRestoreRecord(manifest)) {
+    description.restore_token = record->restore_token();
+  }
   if (const auto* model = FindModel(manifest, manifest.current_fingerprint())) {
     description.model_list_count = model->list_count();
   }

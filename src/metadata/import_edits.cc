@@ -7,6 +7,7 @@
 
 #include "metadata/job_edits.h"
 #include "metadata/manifest.h"
+#include "metadata/repeated_field.h"
 #include "metadata/restore_edits.h"
 #include "metadata/state_limits.h"
 
@@ -85,6 +86,29 @@ std::optional<int> FindMovedFile(const proto::ImportRecord& record,
   return std::nullopt;
 }
 
+// `record` is that of the job of `command`.
+void DiscardRecordFiles(const proto::ExtendImportRecord& command,
+                        LogIndex index, proto::ImportRecord& record,
+                        proto::Manifest& manifest) {
+  if (!FindJob(manifest, command.job_id())->is_restore_record()) {
+    FailJob(command.job_id(),
+            absl::DataLossError("a forced recovery found no copy of the writes "
+                                "since the import was created"),
+            index, manifest);
+    return;
+  }
+  const int file_count = record.files_size();
+  EraseIf(*record.mutable_files(), [&](const proto::ImportRecordFile& info) {
+    return std::ranges::any_of(command.files(), [&](const auto& lost) {
+      // A file that has moved since has an intact copy.
+      return lost.file().nonce() == info.file().nonce() &&
+             std::ranges::equal(lost.node_ids(), info.node_ids());
+    });
+  });
+  record.set_lost_file_count(record.lost_file_count() + file_count -
+                             record.files_size());
+}
+
 }  // namespace
 
 LogIndex GetRankIndex(const proto::Job& job) {
@@ -125,6 +149,10 @@ absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
       *std::ranges::find(*manifest.mutable_jobs(), command.job_id(),
                          &proto::Job::job_id)
            ->mutable_import_record();
+  if (command.discards_files()) {
+    DiscardRecordFiles(command, index, record, manifest);
+    return absl::OkStatus();
+  }
   if (const std::optional<int> file_index = FindMovedFile(record, command)) {
     *record.mutable_files(*file_index) = command.files(0);
     return absl::OkStatus();

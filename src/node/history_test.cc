@@ -318,6 +318,44 @@ TEST(ImportRankTest, WipedNodeIsNotReadyWithoutItsRecordFile) {
   EXPECT_EQ(CountRecordFiles(nodes, holder), 1);
 }
 
+TEST(ImportRankTest, ForcedRecoveryDiscardsTheLostRecordFilesOfARestore) {
+  MaintainedCollection collection(MakeOptions());
+  SimulatedNodes& nodes = collection.GetNodes();
+  const auto start_restore = [&] {
+    return collection.Call(&Service::StartConditionalImport, kName,
+                           ImportConditions{.restore_token = "backup"});
+  };
+  const auto count_lost_files = [&] {
+    const auto recoveries = collection.Call(&Service::RecoverCluster, false);
+    EXPECT_OK(recoveries.value().front().error);
+    return recoveries.value().front().lost_record_file_count;
+  };
+  const auto first_job_id = start_restore();
+  collection.UpsertRows(0, 100);
+  nodes.RunFor(5s);
+  EXPECT_EQ(count_lost_files(), 0);
+  for (size_t node = 0; node < nodes.GetNodeCount(); ++node) {
+    for (const auto& [path, bytes] : nodes.GetFileSystem(node).SaveImage()) {
+      if (!std::string(path).ends_with(".record")) continue;
+      ASSERT_OK(nodes.GetFileSystem(node).RemovePath(path));
+    }
+  }
+
+  EXPECT_EQ(count_lost_files(), 1);
+  EXPECT_TRUE(absl::IsDataLoss(collection.WaitForJob(first_job_id)));
+  EXPECT_EQ(count_lost_files(), 1);
+
+  // The backup replaces the unrecorded rows, and leaves no duplicate.
+  const RowBatch rows = collection.GenerateRows(50, 100);
+  collection.ExpectRows(rows);
+  collection.DeleteRows(120, 5);
+  ASSERT_OK_AND_ASSIGN(const std::string job_id, start_restore());
+  ASSERT_OK(collection.Call(&Service::AddImportPart,
+                            ImportPart{job_id, 0, false, rows}));
+  ASSERT_OK(PublishImport(collection, job_id));
+  collection.VerifyRows();
+}
+
 TEST(ImportRankTest, RecordFileMovesAwayFromALostNode) {
   MaintainedCollection::Options options = MakeOptions();
   options.controller.repair_delay = 5s;

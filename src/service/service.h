@@ -241,6 +241,7 @@ struct CollectionDescription {
   std::vector<SegmentDescription> segments;
   MeasuredRecall recall;
   bool is_restoring = false;  // As in the manifest.
+  std::string restore_token;  // Of the backup that started that state, if any.
 };
 
 struct SettingsUpdate {
@@ -401,6 +402,8 @@ struct CollectionRecovery {
   std::vector<proto::SegmentInfo> discarded_segments;
   absl::Status error;  // Not OK if the recovery is incomplete.
   std::vector<EarlierLoss> earlier_losses;  // The latest ones.
+  // Of the writes to a restoring collection, in this or an earlier recovery.
+  uint32_t lost_record_file_count = 0;
 };
 
 struct RecallRequest {

@@ -318,6 +318,7 @@ json::object ConvertRecovery(const CollectionRecovery& recovery) {
       ConvertLoss({recovery.last_kept_version, recovery.discarded_segments});
   object["name"] = recovery.name;
   object["earlier_losses"] = ConvertArray(recovery.earlier_losses, ConvertLoss);
+  object["lost_record_file_count"] = recovery.lost_record_file_count;
   if (!recovery.error.ok()) object["error"] = ConvertError(recovery.error);
   return object;
 }
@@ -462,6 +463,9 @@ std::string EncodeCollection(const CollectionDescription& collection) {
        {"restoring", collection.is_restoring},
        {"measured_recall", ConvertMeasuredRecall(collection.recall)},
        {"segments", ConvertArray(collection.segments, ConvertSegment)}});
+  if (!collection.restore_token.empty()) {
+    object["restore_token"] = collection.restore_token;
+  }
   return json::serialize(object);
 }
 

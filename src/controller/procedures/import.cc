@@ -316,10 +316,14 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
   const bool replaces_no_rows = stored.replaces_no_rows();
   const LogIndex rank_index =
       stored.has_import_record() ? GetRankIndex(stored) : transaction->GetId();
+  // An incomplete record may lack the ID of any tail row.
+  const LogIndex unrecorded_index = stored.import_record().lost_file_count() > 0
+                                        ? transaction->GetId()
+                                        : rank_index;
   SIVF_CO_RETURN_IF_ERROR(co_await HideSegmentRows(*transaction, imported, ids,
                                                    replaces_no_rows, edit));
   SIVF_CO_RETURN_IF_ERROR(co_await HideTailRows(
-      transaction->GetScope(), imported, ids, rank_index, edit));
+      transaction->GetScope(), imported, ids, unrecorded_index, edit));
   const auto manifest = job.term.GetManifest();
   if (manifest->current_fingerprint().empty()) {
     edit.set_current_fingerprint(model.fingerprint());

@@ -14,6 +14,7 @@
 #include "cluster/zone_map.h"
 #include "log/node_ping.h"
 #include "metadata/manifest.h"
+#include "metadata/restore_edits.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -194,6 +195,44 @@ Task<absl::Status> DiscardLostSegments(const NodeContext& context,
   co_return index.status();
 }
 
+// Discards the record files of unpublished imports that no running holder has.
+Task<absl::Status> DiscardLostRecordFiles(const NodeContext& context,
+                                          const ClusterDirectory& directory,
+                                          Collection& collection) {
+  const auto manifest = collection.GetLatestSnapshot().manifest;
+  for (const proto::Job& job : manifest->jobs()) {
+    FileRequests requests;
+    for (const proto::ImportRecordFile& info : job.import_record().files()) {
+      for (const NodeId& node_id : info.node_ids()) {
+        *requests[node_id].add_files() = info.file();
+      }
+    }
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const FileHolders holders,
+        co_await FindIntactFiles(context, directory, collection.GetId(),
+                                 std::move(requests)));
+    proto::Command command;
+    proto::ExtendImportRecord& discard =
+        *command.mutable_extend_import_record();
+    discard.set_job_id(job.job_id());
+    discard.set_discards_files(true);
+    for (const proto::ImportRecordFile& info : job.import_record().files()) {
+      if (!holders.contains(info.file().nonce())) *discard.add_files() = info;
+    }
+    if (discard.files().empty()) continue;
+    const absl::StatusOr<LogIndex> index = co_await collection.Propose(
+        command, context.loop.GetTime() + kLogTimeout);
+    LogWarning("collection %s: discarding %d lost record files of job %d: %s",
+               collection.GetName(), discard.files_size(), job.job_id(),
+               index.status().ToString());
+    // Aborted means that the import has ended meanwhile.
+    if (!index.ok() && !absl::IsAborted(index.status())) {
+      co_return index.status();
+    }
+  }
+  co_return absl::OkStatus();
+}
+
 // Yields DataLoss if no running node has an intact copy of a routing model. Its
 // segments are not discarded, since they are intact.
 Task<absl::Status> CheckModels(const NodeContext& context,
@@ -319,6 +358,9 @@ Task<CollectionRecovery> DiscardLostData(const NodeContext& context,
   recovery.error =
       co_await DiscardLostSegments(context, directory, *collection, recovery);
   if (!recovery.error.ok()) co_return recovery;
+  recovery.error =
+      co_await DiscardLostRecordFiles(context, directory, *collection);
+  if (!recovery.error.ok()) co_return recovery;
   recovery.error = co_await ReplaceLostModels(context, directory, *collection);
   co_return recovery;
 }
@@ -331,6 +373,10 @@ Task<CollectionRecovery> RecoverCollection(
   CollectionRecovery recovery = co_await DiscardLostData(
       context, directory, collection, are_nodes_stopped);
   recovery.earlier_losses = ListEarlierLosses(*collection, recovery);
+  if (const proto::Job* job =
+          FindRestoreRecord(*collection->GetLatestSnapshot().manifest)) {
+    recovery.lost_record_file_count = job->import_record().lost_file_count();
+  }
   co_return recovery;
 }
 

@@ -26,7 +26,8 @@ Task<absl::Status> RecoverCatalog(
     if (absl::IsFailedPrecondition(recovery.error)) co_return absl::OkStatus();
     has_report |= !recovery.error.ok() ||
                   recovery.last_kept_version.has_value() ||
-                  !recovery.discarded_segments.empty();
+                  !recovery.discarded_segments.empty() ||
+                  recovery.lost_record_file_count > 0;
   }
   const absl::Status status = co_await catalog.WaitForLiveNodes(deadline);
   if (status.ok() || are_nodes_stopped) {
