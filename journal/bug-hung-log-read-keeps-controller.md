@@ -7,6 +7,13 @@
 
 **Cause.** A node reports a log only if a task needs it or its load has failed. A controller without the log sends no task.
 
-**State.** Open, not attempted. A time limit on the load could report it, but must exceed the load of the largest checkpoint.
+**Fix.** A read of the log's files that takes over 5 s counts as a failed load until it returns. The node names that cause, and the controller resigns after ten
+pings, as for any failed load. The read continues, so the limit need not exceed the load of the largest checkpoint.
 
-**Test.** `tests/known_bugs/test_hung_read.py`, expected to fail.
+Two other conditions were rejected. "No committed configuration yet" did not end the stall in a run, since the node learns one from its peers without its files.
+"No read index yet" also holds while a log lacks its quorum, so the role could circulate.
+
+**Cost.** A restarted controller whose read takes over 15 s gives up its role, which restarts the running jobs once more. Another node with such a read is absent
+for that collection until it ends.
+
+**Test.** `tests/test_hung_log_read.py`, formerly an expected failure.

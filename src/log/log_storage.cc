@@ -1,6 +1,7 @@
 #include "log/log_storage.h"
 
 #include <algorithm>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -12,6 +13,9 @@ namespace {
 
 constexpr Duration kWriteRetryDelay = 200ms;
 constexpr Duration kCheckpointRetryDelay = 2s;
+
+// A load continues after it, but other nodes take over its tasks.
+constexpr Duration kLoadTimeout = 5s;
 
 constexpr Duration kFileCheckInterval = 1s;
 constexpr Duration kMaxRewriteDelay = 1min;
@@ -128,10 +132,30 @@ Task<> LogStorage::Run() {
   }
 }
 
-Result<StoredLog> LogStorage::LoadReviewedFiles() {
+Result<StoredLog> LogStorage::LoadFiles() {
   const Configuration initial = context_.replica.GetLog().GetConfigurationAt(0);
   const auto load = [&] { return files_.Load(initial); };
-  absl::StatusOr<StoredLog> stored = co_await RunOnDisk(load);
+  std::optional<absl::StatusOr<StoredLog>> stored;
+  Notifier finished(context_.node.loop);
+  Spawn(context_.node.loop, RunOnDisk(load),
+        [&](absl::StatusOr<StoredLog> result) {
+          stored = std::move(result);
+          finished.NotifyAll();
+        });
+  co_await finished.WaitUntil(context_.GetTime() + kLoadTimeout);
+  // The error of an earlier attempt stays, to be compared with this one's.
+  const bool is_overdue = !stored.has_value() && context_.storage_status.ok();
+  if (is_overdue) {
+    SetStorageStatus(absl::DeadlineExceededError(absl::StrFormat(
+        "reading the log's files has taken over %d s", kLoadTimeout / 1s)));
+  }
+  while (!stored.has_value()) co_await finished.WaitUntil(MonotonicTime::max());
+  if (is_overdue) SetStorageStatus(absl::OkStatus());
+  co_return *std::move(stored);
+}
+
+Result<StoredLog> LogStorage::LoadReviewedFiles() {
+  absl::StatusOr<StoredLog> stored = co_await LoadFiles();
   std::string cause(GetMessage(stored.status()));
   if (stored.ok()) {
     const HistoryVerdict verdict = co_await review_.ReviewHistory(*stored);
@@ -159,7 +183,7 @@ Result<StoredLog> LogStorage::LoadReviewedFiles() {
       "log %d: moved the files to the quarantine, and recovering without them: "
       "%s",
       context_.collection_id, cause);
-  co_return co_await RunOnDisk(load);
+  co_return co_await LoadFiles();
 }
 
 Task<absl::Status> LogStorage::Restore(StoredLog stored) {

@@ -36,6 +36,9 @@ class LogStorage {
                  std::move(function));
   }
 
+  // Yields the contents of the files. While reading them is overdue, the
+  // storage status is an error, since a read that hangs would never yield one.
+  Result<StoredLog> LoadFiles();
   // Yields the contents of the files that may be restored.
   Result<StoredLog> LoadReviewedFiles();
   Task<absl::Status> Restore(StoredLog stored);
