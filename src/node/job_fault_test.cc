@@ -105,6 +105,21 @@ TEST_P(SingleFaultTest, NodeWithAFullDiskStoresPartsOnTwoOthers) {
                                             nodes_.GetNodeId(client_)));
 }
 
+TEST_P(SingleFaultTest, CopiesAPartThroughARelay) {
+  nodes_.GetFileSystem(controller_).SetCapacity(1 << 20);
+  ASSERT_OK_AND_ASSIGN(const std::string job_id,
+                       collection_.Call(&Service::StartImport, kName));
+  nodes_.CutLink(client_, worker_);
+  const ImportPart part{job_id, 0, false, collection_.GenerateRows(0, 40'000)};
+  // The first calls of each node reveal the cut.
+  absl::Status status = absl::UnavailableError("not uploaded");
+  for (int attempt = 0; attempt < 3 && !status.ok(); ++attempt) {
+    status = collection_.Call(&Service::AddImportPart, part);
+  }
+  ASSERT_OK(status);
+  EXPECT_THAT(GetLastPartHolders(), testing::SizeIs(2));
+}
+
 TEST_P(SingleFaultTest, ImportsAndRetrainsOnAllWorkersWithoutALinkToOne) {
   RequireAllWorkers();
   nodes_.CutLink(controller_, worker_);

@@ -275,9 +275,6 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
   addition.set_has_centroids(part.has_centroids);
   proto::ImportPartInfo& info = *addition.mutable_part();
   info.set_part_index(part.part_index);
-  // No task could read the part from a node that accepts no calls.
-  const bool is_reachable =
-      co_await registry_.GetLogService().ProbeIncomingCalls();
 
   proto::StageImportPartRequest request;
   request.set_collection_id(job.collection->GetId());
@@ -311,7 +308,7 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
         (co_await job.collection->Propose(extension, deadline)).status());
   }
   const absl::Status status = co_await StagePart(
-      context_, directory_, is_reachable, request, deadline, info);
+      context_, directory_, registry_.GetLogService(), request, deadline, info);
   // The worker's directory has vanished, which must not read as a missing job.
   if (absl::IsNotFound(status)) {
     co_return absl::UnavailableError(status.message());

@@ -140,7 +140,7 @@ class PartStaging {
 
 Task<absl::Status> StagePart(const NodeContext& context,
                              const ClusterDirectory& directory,
-                             bool is_local_node_reachable,
+                             LogService& log_service,
                              const proto::StageImportPartRequest& request,
                              MonotonicTime deadline,
                              proto::ImportPartInfo& part) {
@@ -151,13 +151,16 @@ Task<absl::Status> StagePart(const NodeContext& context,
         "element of an integer[] takes 10, so upload fewer rows per part",
         part.part_index(), byte_count, kMaxStagedBytes));
   }
+  // No task could read the part from a node that accepts no calls.
+  const bool is_reachable = co_await log_service.ProbeIncomingCalls();
   std::vector<NodeId> node_ids =
-      ListStagingNodes(context, directory, is_local_node_reachable);
+      ListStagingNodes(context, directory, is_reachable);
   if (node_ids.size() < 2) {
     co_return absl::UnavailableError(absl::StrFormat(
         "%d workers are live, but a part is stored on 2", node_ids.size()));
   }
-  PartStaging staging(context, context.GetRpc(),
+  // WorkerRoutes has enabled the relaying of these calls on every node.
+  PartStaging staging(context, {context.loop, log_service.EnableRelaying({})},
                       {*directory.GetView(), &Member::AcceptsSegments}, request,
                       deadline, part);
   co_return co_await staging.StoreOnTwoWorkers(std::move(node_ids));

@@ -21,7 +21,7 @@ namespace sivf {
 // OK only with both copies, and InvalidArgument if no message can hold them.
 Task<absl::Status> StagePart(const NodeContext& context,
                              const ClusterDirectory& directory,
-                             bool is_local_node_reachable,
+                             LogService& log_service,
                              const proto::StageImportPartRequest& request,
                              MonotonicTime deadline,
                              proto::ImportPartInfo& part);
