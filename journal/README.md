@@ -570,6 +570,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [batch-with-attributes-refuses-searches](bug-batch-with-attributes-refuses-searches.md),
 [cheap-filter-is-refused](bug-cheap-filter-is-refused.md),
 [console-shows-earlier-search](bug-console-shows-earlier-search.md),
+[folds-exceed-memory-budget](bug-folds-exceed-memory-budget.md),
 [grpc-arrays-exceed-memory](bug-grpc-arrays-exceed-memory.md),
 [identical-rows-stall-searches](bug-identical-rows-stall-searches.md),
 [large-upsert-needs-segments](bug-large-upsert-needs-segments.md),
@@ -588,6 +589,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [tails-refuse-or-exceed-budget](bug-tails-refuse-or-exceed-budget.md),
 [untrained-tails-exceed-budget](bug-untrained-tails-exceed-budget.md),
 [untrained-tails-refuse-upserts](bug-untrained-tails-refuse-upserts.md),
+[updated-arrays-block-query-threads](bug-updated-arrays-block-query-threads.md),
 [updates-exceed-memory-budget](bug-updates-exceed-memory-budget.md)
 
 ### Other

@@ -14,7 +14,7 @@ Only the chosen ones were built. The figures of the others are calculated.
 | Keep whole records, and charge them to the budget | One update by filter per second of a 30 MB tail releases 46 MB/s, so it would get 429 at a budget of 1 GiB, where it had worked. A replay would still copy 30 MB per entry. |
 | One cumulative patch per version | **Chosen for the tail.** A large value is copied by later versions, but only until a compaction moves it into the row. |
 | The same in overlays | Nothing compacts an overlay, so 100,000 price changes of a row with 160 KB of updated arrays would take 16 GB. An update by filter of 35M rows would take 2.8 GB. |
-| **Overlays by field, which refer to the history's patches** | Chosen. An update by filter is a mask of one bit per row, and a value by ID takes 32 bytes. |
+| **Overlays by field, which refer to the history's patches** | Chosen. An update by filter is a mask of one bit per row, and a value by ID takes 40 bytes. |
 | Retain no snapshot until a node has caught up | Covers only replays, and needs a definition of catching up. |
 | **Expire snapshots early by bytes** | Chosen. It also covers a node with a smaller budget than the coordinator's, and the logs of earlier releases. |
 
@@ -57,10 +57,19 @@ The greatest anonymous memory of a node in MiB, one run each, with three nodes o
 | Updates of a 45 MB tail without a pause, by ID; by filter | 512 | 2,100 to 3,100 | 360; 296 |
 | One row 10,000 times in an update | 1,024 | 1,597 | 26 |
 | 70 updates of 10,000 segment rows | 1,024 | 3,000 | 537 |
+| 293 updates by filter that 0.4.0 wrote in 491 MiB, replayed by this release under a limit of 1,536 | 1,024 | | 519 |
+| Four clients update 150,000 tail rows by filter without a pause: running; restarted | 1,024 | | 527; 555 |
+| The same on ten collections of 15,000 rows | 1,024 | | 535; 285 |
+| 20 clients on three coordinators each add 60 MB to a tail by filter | 1,024 | | 1,130 |
+
+Refusals lasted up to 3 s in the runs without a pause, and the 150,000 rows took two updates per second. The allocator releases unused pages only from half of the budget, which explains the peaks near 512.
+
+The limit in these runs was `RLIMIT_DATA`, which counts address space. An idle node has 300 MiB of it, and jemalloc never unmaps, so the run with 150,000 rows reached 1,750 MiB and aborted under 1,536 while 523 were resident.
+With `MALLOC_CONF=retain:false` it reached 760. That option stays off, since its effect on imports was not measured. No cgroup limit was tested.
 
 ## Open
 
-- The growth of an update by filter is estimated from 64 rows, and each coordinator counts only its own updates in flight.
-- A fold builds all records of a segment in memory, like a build, and a worker keeps replaced bitmap files with their attributes for 5 s. Neither counts.
+- The growth of an update by filter is estimated from 64 rows, without the earlier patches that it copies. Each coordinator knows only its own updates in flight, and admits one large one at a time. That took the last row of the table from 1,499 to 1,130 MiB, which still exceeds the budget.
+- A fold's transaction holds a second copy of a worker's updated attributes. Like a build, it does not count. [Another file](bug-folds-exceed-memory-budget.md) has the rest of its memory.
 - Deletes are never refused for memory, so they can fill the change history up to its limit of 512 MB per collection while folds are impossible.
 - Each updated ID is searched in every segment whose ID range has it.

@@ -8,10 +8,10 @@ import grpc
 import numpy as np
 import pytest
 
-from support.attributes import encode_part
 from support.cluster import Cluster
 from support.grpc_client import messages, open_channel, services
 from support.waiting import wait_until
+from test_catalog_writes import commit_import
 
 pytestmark = pytest.mark.release_only
 
@@ -67,15 +67,31 @@ def test_updates_of_segment_rows_stay_within_the_budget(start_cluster) -> None:
     collection.create(1, attributes=SCHEMA)
     job_id = collection.post("imports")["job_id"]
     vectors = np.arange(ROW_COUNT, dtype=np.float32).reshape(-1, 1)
-    part = encode_part(range(ROW_COUNT), vectors, [TEXTS] * ROW_COUNT)
-    collection.client.call("PUT", f"/v1/jobs/{job_id}/parts/0", part)
-    collection.client.call("POST", f"/v1/jobs/{job_id}/commit", {"part_count": 1})
-    assert collection.client.wait_for_job(job_id)["state"] == "succeeded"
+    commit_import(collection, job_id, (range(ROW_COUNT), vectors, [TEXTS] * ROW_COUNT))
     for price in range(40):
         rows = [{"id": row_id, "attributes": {"price": price}} for row_id in range(ROW_COUNT)]
         collection.post("update", rows=rows)
         count = collection.post("count", filter={"field": "price", "eq": price})
         assert count["row_count"] == ROW_COUNT
+    assert_peaks_within_budget(cluster)
+
+
+def test_fold_of_a_shared_array_stays_within_the_budget(start_cluster) -> None:
+    row_count = 200_000
+    cluster = start_cluster(serve_arguments=["--memory-budget-mib", BUDGET_MIB])
+    collection = cluster.get_collection("items")
+    collection.create(1, attributes={"codes": "keyword[]"})
+    vectors = np.arange(row_count, dtype=np.float32).reshape(-1, 1)
+    commit_import(
+        collection,
+        collection.post("imports")["job_id"],
+        (range(row_count), vectors, [{}] * row_count),
+    )
+    codes = [str(index).ljust(100, "c") for index in range(39)]
+    collection.post("update", filter={"and": []}, attributes={"codes": codes})
+    wait_until(lambda: cluster.list_files("n*/files/*/*.bitmap"), "the update is folded")
+    count = collection.post("count", filter={"field": "codes", "eq": codes[7]})
+    assert count["row_count"] == row_count
     assert_peaks_within_budget(cluster)
 
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <deque>
 #include <map>
 #include <numeric>
 #include <optional>
@@ -9,6 +10,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "base/bytes.h"
 
 namespace sivf {
@@ -28,7 +30,13 @@ struct FieldValues {
 
 void AppendColumn(std::string_view name, FieldValues values, size_t row_count,
                   std::string& bytes) {
-  std::ranges::sort(values.keys_and_rows);
+  std::ranges::sort(
+      values.keys_and_rows, [](const auto& left, const auto& right) {
+        // Rows that share a long key need no comparison of its bytes.
+        const bool is_same_key = left.first.data() == right.first.data() &&
+                                 left.first.size() == right.first.size();
+        return is_same_key ? left.second < right.second : left < right;
+      });
   std::string keys;
   std::vector<uint64_t> key_ends;
   std::vector<uint32_t> codes(row_count);
@@ -281,6 +289,27 @@ std::string AttributeColumns::Serialize(
     AppendColumn(name, std::move(values), records.size(), bytes);
   }
   return bytes;
+}
+
+void AttributeColumns::SerializeField(
+    std::string_view name, size_t row_count,
+    absl::FunctionRef<std::string_view(size_t)> get_record,
+    std::string& bytes) {
+  std::deque<std::string> keys;
+  absl::flat_hash_set<std::string_view> distinct_keys;
+  FieldValues values;
+  for (uint32_t row = 0; row < row_count; ++row) {
+    const std::optional<Attribute> attribute =
+        FindAttribute(get_record(row), name);
+    if (!attribute.has_value()) continue;
+    auto key = distinct_keys.find(attribute->key);
+    if (key == distinct_keys.end()) {
+      key = distinct_keys.insert(keys.emplace_back(attribute->key)).first;
+    }
+    values.type = attribute->type;
+    values.keys_and_rows.emplace_back(*key, row);
+  }
+  if (!keys.empty()) AppendColumn(name, std::move(values), row_count, bytes);
 }
 
 absl::StatusOr<AttributeColumns> AttributeColumns::Parse(std::string_view bytes,

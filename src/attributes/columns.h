@@ -11,6 +11,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "attributes/record.h"
 #include "attributes/row_mask.h"
 #include "base/status.h"
@@ -81,6 +82,14 @@ class AttributeColumns {
   // that depends only on them. It is empty if all records are.
   static std::string Serialize(std::span<const std::string_view> records);
 
+  // Appends to `bytes` what Serialize does for one field. `get_record` returns
+  // a record with only that field of a row, or an empty one. Copies each
+  // distinct value once.
+  static void SerializeField(
+      std::string_view name, size_t row_count,
+      absl::FunctionRef<std::string_view(size_t)> get_record,
+      std::string& bytes);
+
   // The inverse of Serialize. Copies `bytes`, which may be arbitrary, and
   // returns DataLoss if they are malformed.
   static absl::StatusOr<AttributeColumns> Parse(std::string_view bytes,
@@ -88,6 +97,8 @@ class AttributeColumns {
 
   // Returns null if no row has the field.
   const AttributeColumn* FindColumn(std::string_view name) const;
+
+  std::span<const AttributeColumn> GetColumns() const { return columns_; }
 
   std::string GetRecord(size_t row) const;
 

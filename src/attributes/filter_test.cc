@@ -233,6 +233,11 @@ TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
       for (size_t row = 0; row < rows.size(); ++row) {
         ASSERT_EQ(updates.GetRecord(columns, row), records[row]);
       }
+      std::vector<std::string_view> kept(records.begin(), records.end());
+      for (size_t row = 0; row < kept.size(); row += 5) kept[row] = {};
+      ASSERT_EQ(updates.Serialize(columns, rows.size(),
+                                  [](size_t row) { return row % 5 == 0; }),
+                AttributeColumns::Serialize(kept));
     }
     FilterExpression expression = GenerateFilter(3);
     // The comparisons of one field then fill several mask words.
@@ -266,6 +271,33 @@ TEST_P(RandomFilterTest, RecordsAndColumnsMatchAsTheReference) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFilterTest,
                          testing::Range<uint64_t>(0, 10));
+
+TEST(FilterTest, LongUpdatedArraysAreSearchedByTheirSortedElements) {
+  std::vector<int64_t> sizes;
+  for (int64_t i = 0; i < 100; ++i) sizes.push_back(3 * (i * 37 % 100));
+  const auto patch =
+      std::make_shared<std::string>(MakeRecord({{"sizes", sizes}}));
+  UpdatedColumns updates;
+  updates.PatchRow(0, /*row_count=*/1, /*index=*/1, *patch, patch);
+  ASSERT_NE(
+      updates.FindColumn("sizes")->versions->FindVersion(0, 1)->element_offsets,
+      nullptr);
+  const AttributeSchema schema = MakeSchema({{"sizes", "integer[]"}});
+  const AttributeColumns columns;
+  const auto has_match = [&](FilterOperator comparison, int64_t size) {
+    uint64_t mask = 0;
+    return RowMatcher(*CompileFilter(schema,
+                                     MakeComparison("sizes", comparison, size)),
+                      columns, /*row_count=*/1, updates)
+               .MarkRows(0, 1, &mask) == 1;
+  };
+  for (int64_t size = -2; size < 302; ++size) {
+    EXPECT_EQ(has_match(FilterOperator::kEq, size),
+              std::ranges::count(sizes, size) > 0);
+    EXPECT_EQ(has_match(FilterOperator::kGt, size), size < 297);
+    EXPECT_EQ(has_match(FilterOperator::kLt, size), size > 0);
+  }
+}
 
 TEST(FilterTest, SharedArraysMatchWithoutBeingExpandedPerRow) {
   // Each of 300 arrays has 20 consecutive elements and 16 rows. Every seventh

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "attributes/patch.h"
@@ -18,6 +19,35 @@ void VisitFieldPatches(std::string_view patch, Visit visit) {
        patch = rest) {
     visit(attribute->name, patch.substr(0, patch.size() - rest.size()));
   }
+}
+
+// A binary search costs about as much as reading this many elements.
+constexpr size_t kElementsPerSearch = 8;
+
+std::string_view GetElementKey(std::string_view field_patch, uint16_t offset) {
+  field_patch.remove_prefix(offset);
+  return *TakeElementKey(field_patch);
+}
+
+// Returns ValueVersionTable::Version::element_offsets, or none.
+std::vector<uint16_t> SortElements(std::string_view field_patch) {
+  std::vector<uint16_t> offsets;
+  std::string_view rest = field_patch;
+  const Attribute attribute = *TakeAttribute(rest);
+  if (!IsArrayType(attribute.type) || field_patch.size() > UINT16_MAX) {
+    return offsets;
+  }
+  rest = attribute.key;
+  for (const char* element = rest.data(); TakeElementKey(rest).has_value();
+       element = rest.data()) {
+    offsets.push_back(element - field_patch.data());
+  }
+  if (offsets.size() <= kElementsPerSearch) return {};
+  std::ranges::sort(offsets, {}, [&](uint16_t offset) {
+    return GetElementKey(field_patch, offset);
+  });
+  offsets.shrink_to_fit();
+  return offsets;
 }
 
 UpdatedColumn& FindOrAddColumn(std::vector<UpdatedColumn>& columns,
@@ -45,7 +75,11 @@ bool ValueVersionTable::AddVersion(size_t row, LogIndex index,
   std::atomic<Page*>& page = pages_[row / kMaskWordRowCount];
   if (page == nullptr) page = &allocated_pages_.emplace_back();
   auto& latest = page.load()->versions[row % kMaskWordRowCount];
-  allocated_versions_.push_back({index, field_patch, latest});
+  std::vector<uint16_t> offsets = SortElements(field_patch);
+  allocated_versions_.push_back(
+      {index, field_patch, latest,
+       offsets.empty() ? nullptr
+                       : &allocated_offsets_.emplace_back(std::move(offsets))});
   latest = &allocated_versions_.back();
   page.load()->mask |= uint64_t{1} << (row % kMaskWordRowCount);
   return allocated_versions_.back().previous == nullptr;
@@ -67,15 +101,22 @@ uint64_t ValueVersionTable::GetMaskWord(size_t word_index) const {
   return page == nullptr ? 0 : page->mask.load();
 }
 
+const UpdatedColumn::Assignment* UpdatedColumn::FindAssignmentAfter(
+    size_t row, LogIndex index) const {
+  for (const Assignment& assignment : std::views::reverse(assignments)) {
+    if (assignment.index <= index) break;
+    if (IsRowMarked(assignment.row_mask->data(), row)) return &assignment;
+  }
+  return nullptr;
+}
+
 std::string_view UpdatedColumn::FindFieldPatch(size_t row,
                                                LogIndex index) const {
   const ValueVersionTable::Version* version =
       versions == nullptr ? nullptr : versions->FindVersion(row, index);
-  for (const Assignment& assignment : std::views::reverse(assignments)) {
-    if (version != nullptr && version->index > assignment.index) break;
-    if (IsRowMarked(assignment.row_mask->data(), row)) {
-      return assignment.field_patch;
-    }
+  if (const Assignment* assignment =
+          FindAssignmentAfter(row, version == nullptr ? 0 : version->index)) {
+    return assignment->field_patch;
   }
   return version == nullptr ? std::string_view() : version->field_patch;
 }
@@ -103,6 +144,38 @@ std::string UpdatedColumns::GetRecord(const AttributeColumns& stored,
     patch += column.FindFieldPatch(row, index_);
   }
   return patch.empty() ? record : PatchedRecord{record, patch}.CopyRecord();
+}
+
+std::string UpdatedColumns::Serialize(
+    const AttributeColumns& stored, size_t row_count,
+    absl::FunctionRef<bool(size_t)> is_omitted) const {
+  std::set<std::string_view> names;
+  for (const AttributeColumn& column : stored.GetColumns()) {
+    names.insert(column.name);
+  }
+  if (columns_ != nullptr) {
+    for (const UpdatedColumn& column : *columns_) names.insert(column.name);
+  }
+  std::string bytes;
+  std::string record;
+  for (const std::string_view name : names) {
+    const AttributeColumn* column = stored.FindColumn(name);
+    const UpdatedColumn* updated = FindColumn(name);
+    const auto get_record = [&](size_t row) -> std::string_view {
+      if (is_omitted(row)) return {};
+      const PatchedRecord patched{
+          .patch = updated == nullptr ? std::string_view()
+                                      : updated->FindFieldPatch(row, index_)};
+      if (!patched.patch.empty()) {
+        return patched.FindAttribute(name) ? patched.patch : std::string_view();
+      }
+      record.clear();
+      if (column != nullptr) column->AppendRowAttribute(row, record);
+      return record;
+    };
+    AttributeColumns::SerializeField(name, row_count, get_record, bytes);
+  }
+  return bytes;
 }
 
 bool UpdatedColumns::ChangesRecord(const AttributeColumns& stored, size_t row,
@@ -187,22 +260,45 @@ uint64_t UpdatedComparison::CorrectMatches(size_t word_index, uint64_t rows,
   if (column_.versions == nullptr) return matches & rows;
   // Finding all patches before reading any lets their cache misses overlap.
   const uint64_t updated = rows & column_.versions->GetMaskWord(word_index);
-  std::array<std::string_view, kMaskWordRowCount> patches;
+  std::array<const ValueVersionTable::Version*, kMaskWordRowCount> versions;
   for (uint64_t bits = updated; bits != 0; bits &= bits - 1) {
     const int bit = std::countr_zero(bits);
-    patches[bit] = column_.FindFieldPatch(
+    versions[bit] = column_.versions->FindVersion(
         (word_index * kMaskWordRowCount) + bit, updates_.GetIndex());
-    __builtin_prefetch(patches[bit].data());
-  }
-  for (uint64_t bits = updated; bits != 0; bits &= bits - 1) {
-    const int bit = std::countr_zero(bits);
-    if (patches[bit].empty()) continue;
-    matches &= ~(uint64_t{1} << bit);
-    if (matcher_.Matches({.patch = patches[bit]})) {
-      matches |= uint64_t{1} << bit;
+    if (versions[bit] != nullptr) {
+      __builtin_prefetch(versions[bit]->field_patch.data());
     }
   }
+  for (uint64_t bits = updated; bits != 0; bits &= bits - 1) {
+    const int bit = std::countr_zero(bits);
+    if (versions[bit] == nullptr ||
+        column_.FindAssignmentAfter((word_index * kMaskWordRowCount) + bit,
+                                    versions[bit]->index) != nullptr) {
+      continue;
+    }
+    matches &= ~(uint64_t{1} << bit);
+    if (MatchesVersion(*versions[bit])) matches |= uint64_t{1} << bit;
+  }
   return matches & rows;
+}
+
+bool UpdatedComparison::MatchesVersion(
+    const ValueVersionTable::Version& version) const {
+  const std::vector<uint16_t>* offsets = version.element_offsets;
+  if (offsets == nullptr ||
+      offsets->size() < kElementsPerSearch * comparison_.ranges_size()) {
+    return matcher_.Matches({.patch = version.field_patch});
+  }
+  const auto get_key = [&](uint16_t offset) {
+    return GetElementKey(version.field_patch, offset);
+  };
+  return std::ranges::any_of(
+      comparison_.ranges(), [&](const proto::KeyRange& range) {
+        const auto element = std::ranges::lower_bound(
+            *offsets, std::string_view(range.begin()), {}, get_key);
+        return element != offsets->end() &&
+               (!range.has_end() || get_key(*element) < range.end());
+      });
 }
 
 }  // namespace sivf

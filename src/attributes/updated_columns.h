@@ -31,6 +31,9 @@ class ValueVersionTable {
     LogIndex index;
     std::string_view field_patch;
     const Version* previous;
+    // Only for a long array: the offsets of its elements in `field_patch`, by
+    // ascending key. Each comparison would otherwise read all of them.
+    const std::vector<uint16_t>* element_offsets;
   };
 
   explicit ValueVersionTable(size_t row_count)
@@ -55,9 +58,10 @@ class ValueVersionTable {
   };
 
   std::vector<std::atomic<Page*>> pages_;  // Null until a row has a version.
-  // These three only own memory, and no reader accesses them.
+  // These four only own memory, and no reader accesses them.
   std::deque<Page> allocated_pages_;
   std::deque<Version> allocated_versions_;
+  std::deque<std::vector<uint16_t>> allocated_offsets_;
   std::vector<std::shared_ptr<const void>> patch_owners_;
 };
 
@@ -69,6 +73,9 @@ struct UpdatedColumn {
     std::shared_ptr<const void> patch_owner;
     std::shared_ptr<const std::vector<uint64_t>> row_mask;
   };
+
+  // Returns the row's last assignment after `index`, or null.
+  const Assignment* FindAssignmentAfter(size_t row, LogIndex index) const;
 
   // Returns the row's last field patch up to `index`, or an empty one.
   std::string_view FindFieldPatch(size_t row, LogIndex index) const;
@@ -95,6 +102,11 @@ class UpdatedColumns {
 
   // Returns the record of `row`, whose other values are in `stored`.
   std::string GetRecord(const AttributeColumns& stored, size_t row) const;
+
+  // Returns AttributeColumns::Serialize of all those records, with an empty one
+  // for each row that `is_omitted`. Holds one field at a time in memory.
+  std::string Serialize(const AttributeColumns& stored, size_t row_count,
+                        absl::FunctionRef<bool(size_t)> is_omitted) const;
 
   // Returns whether `patch` would change that record.
   bool ChangesRecord(const AttributeColumns& stored, size_t row,
@@ -130,6 +142,8 @@ class UpdatedComparison {
                           uint64_t stored_matches) const;
 
  private:
+  bool MatchesVersion(const ValueVersionTable::Version& version) const;
+
   const proto::Filter comparison_;
   const RecordMatcher matcher_;
   const UpdatedColumns updates_;

@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "controller/background_work.h"
 #include "controller/failed_copy_tracker.h"
+#include "controller/fold_pacer.h"
 #include "controller/history_trimming.h"
 #include "controller/jobs.h"
 #include "controller/pacing.h"
@@ -71,7 +72,8 @@ Task<absl::Status> RunPlanner(Activity& activity, Term& term) {
 // The activities exclude each other only through the locks of transactions, so
 // a long merge or job delays no flush.
 Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall,
-               FailedCopyTracker& failed_copies) {
+               FailedCopyTracker& failed_copies,
+               uint64_t max_replaced_bitmap_bytes) {
   std::vector<Task<absl::Status>> activities;
   const auto add_activity = [&](std::string_view name, Activity activity) {
     activities.push_back(RunActivity(*term, name, std::move(activity)));
@@ -90,7 +92,7 @@ Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall,
   add_planner("training", TrainingScheduler());
   add_activity("flush", TailFlusher());
   add_planner("merge", SegmentMerger());
-  add_planner("fold", ChangeFolder());
+  add_planner("fold", FoldPacer(ChangeFolder(), max_replaced_bitmap_bytes));
   add_activity("import record", SpillNextImportRecord);
   add_activity("import record repair", MoveRecordFiles);
   add_activity("audited levels",
@@ -104,6 +106,7 @@ class ControllerImpl final : public Controller {
                  CollectionRegistry& registry, TrialFunction run_trials,
                  ControllerOptions options)
       : state_limits_(std::move(options.state_limits)),
+        max_replaced_bitmap_bytes_(options.max_replaced_bitmap_bytes),
         routes_(node, registry.GetLogService()),
         nodes_(node, directory, registry, routes_, options.repair_delay),
         context_{node.node_id,
@@ -144,7 +147,8 @@ class ControllerImpl final : public Controller {
         // The next term does not wait for the pending calls of this one.
         const auto term = std::make_shared<Term>(context_, collection, *token);
         balancer_.AddTerm(term);
-        Spawn(context_.loop, RunTerm(term, recall_, failed_copies_));
+        Spawn(context_.loop, RunTerm(term, recall_, failed_copies_,
+                                     max_replaced_bitmap_bytes_));
         while (term->IsActive()) {
           co_await collection->WaitForManifestChange(context_.loop.GetTime() +
                                                      kPollInterval);
@@ -171,6 +175,7 @@ class ControllerImpl final : public Controller {
   }
 
   const proto::StateLimits state_limits_;
+  const uint64_t max_replaced_bitmap_bytes_;
   const WorkerRoutes routes_;
   NodeTracker nodes_;
   ControllerContext context_;

@@ -23,6 +23,7 @@ struct ControllerOptions {
   // A step of a rewrite may replace this many bytes of segments even if that is
   // over a tenth of the collection. Only tests change it.
   uint64_t min_rewrite_step_bytes = uint64_t{256} << 20;
+  uint64_t max_replaced_bitmap_bytes = uint64_t{1} << 30;  // See FoldPacer.
 };
 
 // Searches for the queries of `batch` at kTrialLevels.

@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t kBytesPerChange = 32;
 
 // An update of one number has about 24 bytes in EditLoad::byte_count. It takes
-// 80 as a message, and 32 in the overlay of a holder.
+// 80 as a message, and 40 in the overlay of a holder.
 constexpr uint64_t kBytesPerEditByte = 5;
 
 // Assumed for a filter that is too selective for the sample.

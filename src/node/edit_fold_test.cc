@@ -1,5 +1,6 @@
 // What must not keep the edit history from being trimmed, in a simulation.
 
+#include <algorithm>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,8 @@ class EditFoldTest : public testing::Test {
   static constexpr size_t kNodeCount = 3;
   static constexpr size_t kDimension = 4;
 
-  EditFoldTest() {
+  explicit EditFoldTest(const NodeOptions& options = {})
+      : nodes_(/*seed=*/1, kNodeCount, options) {
     SIVF_CHECK(nodes_.WaitUntilReady());
     SetMinimumSeverity(Severity::kError);
   }
@@ -71,7 +73,7 @@ class EditFoldTest : public testing::Test {
     return 0;
   }
 
-  SimulatedNodes nodes_{/*seed=*/1, kNodeCount};
+  SimulatedNodes nodes_;
 };
 
 TEST_F(EditFoldTest, CalibrationRefusesNoWriteByFilter) {
@@ -129,6 +131,34 @@ TEST_F(EditFoldTest, DeletesByFilterProceedWhileOnlySomeBitmapsFit) {
       const RowCount count,
       nodes_.Call(0, &Service::CountRows, "items", std::nullopt));
   EXPECT_EQ(count.row_count, kRowCount - (2 * delete_count));
+}
+
+class FoldPacerTest : public EditFoldTest {
+ protected:
+  static constexpr int64_t kRowCount = 100;
+  static constexpr size_t kTitleBytes = 1000;
+
+  // One loaded file exceeds the limit.
+  FoldPacerTest()
+      : EditFoldTest({.controller = {.max_replaced_bitmap_bytes =
+                                         kRowCount * kTitleBytes}}) {}
+};
+
+TEST_F(FoldPacerTest, WorkersRetainFewReplacedBitmapsBesideAFeed) {
+  CreateCollection(kRowCount, kTitleBytes);
+  ASSERT_OK(nodes_.Compact(0, "items"));
+  for (int64_t price = 0; price < 30; ++price) {
+    ASSERT_OK(EditSeller(0, {MakeRecord({{"price", price}})}));
+    nodes_.RunFor(1s);
+    for (size_t node = 0; node < kNodeCount; ++node) {
+      // The current file, and those that the last two folds have replaced.
+      ASSERT_LE(std::ranges::count_if(nodes_.GetFileSystem(node).SaveImage(),
+                                      [](const auto& file) {
+                                        return file.first.ends_with(".bitmap");
+                                      }),
+                3);
+    }
+  }
 }
 
 }  // namespace

@@ -24,6 +24,8 @@ void FitBudgetsToMemory(uint64_t memory_bytes, NodeOptions& node,
   // minimum exceeds a tail whose flush is due.
   node.coordinator.max_tail_bytes =
       std::max(memory_bytes / 4, uint64_t{192} << 20);
+  node.controller.max_replaced_bitmap_bytes =
+      node.coordinator.max_tail_bytes / 2;
   // A sample's codes add a quarter to its size.
   node.worker.max_training_sample_bytes = memory_bytes / 4;
   node.worker.max_concurrent_builds =

@@ -127,6 +127,21 @@ TEST_F(UpdateMemoryTest, RefusedUpdateThatWouldEnlargeTheTailStartsItsFlush) {
   EXPECT_EQ(CountMatches("title", title), kRowCount);
 }
 
+TEST_F(UpdateMemoryTest, AdmitsOneLargeUpdateByFilterAtATime) {
+  CreateCollection(/*auto_compaction=*/false, /*title_bytes=*/1);
+  std::vector<Service::Result<LogIndex>> updates;
+  for (const char letter : {'a', 'b', 'c'}) {
+    updates.push_back(nodes_.GetService(0).EditRows(
+        "items",
+        {.filter = FilterExpression{proto::Filter::AND},
+         .patches = {MakeRecord({{"title", std::string(100, letter)}})}},
+        std::nullopt));
+  }
+  const auto results = nodes_.RunTask(
+      0, WaitForAll(nodes_.GetContext(0).loop, std::move(updates)));
+  EXPECT_EQ(std::ranges::count_if(results, &absl::StatusOr<LogIndex>::ok), 1);
+}
+
 TEST_F(UpdateMemoryTest, ReplayRetainsSnapshotsOnlyWithinTheLimit) {
   CreateCollection(/*auto_compaction=*/false, /*title_bytes=*/100);
   constexpr int64_t kUpdateCount = 100;

@@ -25,6 +25,12 @@ constexpr uint64_t kUpsertWeight = 32;
 // starts late, and the blocked tails of other collections must not matter then.
 constexpr uint64_t kHistoryBytesDivisor = 32;
 
+// Other coordinators do not know this one's updates in flight, so these may add
+// only a fraction of the limit to a tail. That refuses no update which is
+// smaller by the second factor.
+constexpr uint64_t kPendingGrowthDivisor = 8;
+constexpr uint64_t kSmallGrowthFactor = 16;
+
 constexpr Duration kProposalTimeout = 5s;
 
 // A tail counts as blocked if its requested flush takes longer, whatever the
@@ -77,6 +83,14 @@ absl::StatusOr<std::shared_ptr<const TailBudget::Growth>>
 TailBudget::AdmitWrite(Collection& collection, uint64_t request_bytes,
                        uint64_t growth_bytes) {
   std::erase_if(growths_, [](const auto& growth) { return growth.expired(); });
+  const uint64_t pending_bytes = CountGrowthBytes(collection);
+  if (std::min(pending_bytes, kSmallGrowthFactor * growth_bytes) >
+      limit_bytes_ / kPendingGrowthDivisor) {
+    return absl::ResourceExhaustedError(absl::StrFormat(
+        "other updates by filter are adding %d bytes to the tail of collection "
+        "'%s'; retry after them",
+        pending_bytes, collection.GetName()));
+  }
   auto growth =
       std::make_shared<const Growth>(collection.GetId(), growth_bytes);
   if (growth_bytes > 0) growths_.push_back(growth);

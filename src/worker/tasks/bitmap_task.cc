@@ -59,13 +59,9 @@ class OverridingIds {
 // Returns a bitmap file that also has the attributes of the live rows.
 std::string SerializeWithUpdates(const LiveSegment& live,
                                  const DeleteBitmap& dead_rows) {
-  std::vector<std::string> records(dead_rows.GetRowCount());
-  for (RowPosition position = 0; position < records.size(); ++position) {
-    if (dead_rows.IsDeleted(position)) continue;
-    records[position] = live.GetRecord(position);
-  }
-  const std::vector<std::string_view> views(records.begin(), records.end());
-  return dead_rows.SerializeWithAttributes(AttributeColumns::Serialize(views));
+  return dead_rows.SerializeWithAttributes(live.updates.Serialize(
+      live.GetColumns(), dead_rows.GetRowCount(),
+      [&](size_t position) { return dead_rows.IsDeleted(position); }));
 }
 
 class BitmapBuilder {

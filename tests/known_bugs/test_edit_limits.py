@@ -1,0 +1,42 @@
+"""The limits of the edit history, where no fold can trim it."""
+
+from support.known_issues import HAS_TRIGGER, KnownIssueError, expect_success, mark_known_issue
+from support.oracle import generate_vectors
+from support.waiting import wait_until
+
+ALL_ROWS = {"and": []}
+
+
+@mark_known_issue("A feed of updates can fail a long import")
+def test_import_outlasts_many_updates_by_filter(collection) -> None:
+    collection.create(1, attributes={"price": "integer"})
+    job_id = collection.post("imports")["job_id"]
+    for price in range(300 if HAS_TRIGGER else 1):
+        collection.post("update", filter=ALL_ROWS, attributes={"price": price})
+    job = collection.client.call("GET", f"/v1/jobs/{job_id}")
+    if job["state"] == "failed":
+        raise KnownIssueError(f"the import has failed: {job}")
+
+
+@mark_known_issue("Updates stop while a segment has no live holder")
+def test_updates_by_filter_continue_while_a_segment_is_unreachable(start_cluster) -> None:
+    cluster = start_cluster(node_count=5)
+    collection = cluster.get_collection("items")
+    collection.create(1, attributes={"price": "integer"}, segment_rows=1000)
+    collection.upsert(range(10_000), generate_vectors(10_000, 1, 1))
+    collection.post("compact")
+
+    def find_holders_without_log_majority() -> set[str] | None:
+        description = collection.describe()
+        log_node_ids = set(description["log_node_ids"])
+        holders = (set(segment["node_ids"]) for segment in description["segments"])
+        return next((node_ids for node_ids in holders if len(node_ids & log_node_ids) < 2), None)
+
+    holder_ids = wait_until(find_holders_without_log_majority, "a segment is off the log's nodes")
+    collection = cluster.get_collection("items", min(set(cluster.node_ids) - holder_ids))
+    if HAS_TRIGGER:
+        cluster.kill(*holder_ids)
+    update = {"filter": ALL_ROWS, "attributes": {"price": 1}}
+    # The first waits for a new leader. The edit history holds 16.
+    for timeout_s in [60] + [5 if HAS_TRIGGER else 60] * 19:
+        expect_success(lambda: collection.send("update", **update), timeout_s)
