@@ -18,7 +18,7 @@ import yaml
 from support.cluster import BINARY, FATAL_MESSAGE, run_sivf
 from support.oracle import generate_vectors
 from support.processes import list_child_pids
-from support.releases import PREVIOUS_BINARY, needs_previous_binary
+from support.releases import RELEASE_VARIABLES, needs_previous_binary
 from support.waiting import wait_until
 
 MANIFEST_PATH = Path(__file__).parents[1] / "packaging/kubernetes.yaml"
@@ -180,8 +180,11 @@ def test_pods_form_a_cluster_and_survive_a_rolling_update(kubelet, tmp_path):
 
 
 @needs_previous_binary
-def test_rolling_upgrade_is_refused_and_a_restart_of_all_pods_upgrades(kubelet, tmp_path):
-    start_all_pods(kubelet, PREVIOUS_BINARY)
+@pytest.mark.parametrize("release_variable", RELEASE_VARIABLES)
+def test_rolling_upgrade_is_refused_and_a_restart_of_all_pods_upgrades(
+    kubelet, release_variable, tmp_path
+):
+    start_all_pods(kubelet, Path(os.environ[release_variable]))
     kubelet.call_pod("sivf-0", "import", "--collection=items", tmp_path / "rows.npy")
 
     # This pod also has a member of etcd.

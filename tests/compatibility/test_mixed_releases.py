@@ -12,7 +12,12 @@ import pytest
 from support.attributes import encode_part
 from support.cluster import BINARY, Cluster, run_sivf
 from support.oracle import Oracle, generate_vectors
-from support.releases import PREVIOUS_BINARY, needs_previous_binary, use_previous_release
+from support.releases import (
+    PREVIOUS_BINARY,
+    RELEASE_VARIABLES,
+    needs_previous_binary,
+    use_previous_release,
+)
 from support.second_process import start_second_process
 from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 from support.workload import DIMENSION, assert_rows_equal, populate_collection, run_client_command
@@ -21,9 +26,9 @@ REPOSITORY = Path(__file__).parents[2]
 REFUSAL = "releases cannot be mixed"
 
 
-@pytest.fixture
-def release_variable() -> str:
-    return "SIVF_PREVIOUS_BINARY"
+@pytest.fixture(params=RELEASE_VARIABLES)
+def release_variable(request) -> str:
+    return request.param
 
 
 @pytest.fixture
@@ -73,7 +78,9 @@ def test_state_version_follows_the_minor_release(shared_cluster):
 
 
 @needs_previous_binary
-def test_node_refuses_beside_the_previous_release_and_changes_no_file(previous_cluster, tmp_path):
+def test_node_refuses_beside_the_previous_release_and_changes_no_file(
+    previous_cluster, release_variable, tmp_path
+):
     cluster, oracle = previous_cluster
     command = replace_binary(cluster.read_command("n2"), BINARY)
     command[command.index("--node-id") + 1] = "added"
@@ -88,9 +95,10 @@ def test_node_refuses_beside_the_previous_release_and_changes_no_file(previous_c
 
     assert result.returncode == 1
     assert REFUSAL in result.stderr
-    assert "n0 runs release 0.4, n1 runs release 0.4" in cluster.read_log("n2")
+    release = "0.3" if release_variable == "SIVF_0_3_0_BINARY" else "0.4"
+    assert f"n0 runs release {release}, n1 runs release {release}" in cluster.read_log("n2")
     assert read_files(cluster.get_data_directory("n2")) == files
-    with use_previous_release():
+    with use_previous_release(release_variable):
         cluster.start()
     write_and_compact(cluster, oracle, "n2", first_id=10)
 
@@ -203,7 +211,6 @@ def test_node_that_missed_the_upgrade_takes_no_part_until_it_is_upgraded(previou
 
 
 @needs_previous_binary
-@pytest.mark.parametrize("release_variable", ["SIVF_0_3_0_BINARY", "SIVF_PREVIOUS_BINARY"])
 def test_restore_that_was_open_at_the_upgrade_undoes_no_write_when_repeated(previous_cluster):
     cluster, _ = previous_cluster
     collection = cluster.get_collection("restored")
@@ -226,13 +233,15 @@ def test_restore_that_was_open_at_the_upgrade_undoes_no_write_when_repeated(prev
 
 
 @needs_previous_binary
-def test_commands_of_the_previous_release_work_after_the_upgrade(previous_cluster, tmp_path):
+def test_commands_of_the_previous_release_work_after_the_upgrade(
+    previous_cluster, release_variable, tmp_path
+):
     cluster, oracle = previous_cluster
     cluster.stop()
     cluster.start()
     collection = cluster.get_collection("items")
     collection.client.call("PATCH", collection.path, {"target_recall": 0.99})
-    with use_previous_release():
+    with use_previous_release(release_variable):
         run_client_command("backup", collection, tmp_path / "backup")
         collection.client.call("DELETE", collection.path)
         run_client_command("restore", collection, tmp_path / "backup")

@@ -18,6 +18,12 @@ CALIBRATED_RELEASES = [
     ("SIVF_PREVIOUS_BINARY", True),
 ]
 
+# The releases whose upgrade is tested on running clusters.
+RELEASE_VARIABLES = [
+    pytest.param("SIVF_0_3_0_BINARY", marks=pytest.mark.release_only),
+    "SIVF_PREVIOUS_BINARY",
+]
+
 needs_previous_binary = pytest.mark.skipif(
     "SIVF_PREVIOUS_BINARY" not in os.environ, reason="SIVF_PREVIOUS_BINARY is not set"
 )
