@@ -15,6 +15,9 @@ The lookup of an ID required every segment whose range of IDs contains it.
 
 Skipping only the named segments was rejected. Each round scans more lists, would find a further segment of the same holders, and would halve the time again.
 
+The first version halved the whole first round's deadline. A model-run test of it showed that a slow read index or tail scan was then refused at half of the timeout, with no segment missing.
+Now only the segments' share is halved, counted from the pinning of the snapshot (`PartialPageWaitsForTheLogUntilItsDeadline`).
+
 **Cost.** Such a search names a segment that takes more than about half of `timeout_ms`; before, the segment had nearly all of it. Other searches are unchanged.
 
 **Test.** `tests/test_partial_selection.py`. The five original reproductions pass.

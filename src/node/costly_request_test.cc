@@ -1,6 +1,7 @@
 // Legal requests that must not exceed their deadlines or delay others, in a
 // simulation.
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -72,6 +73,28 @@ TEST_F(CostlyRequestTest, LargeFilterNeedsNoDiskAndEndsByItsDeadline) {
   EXPECT_TRUE(absl::IsDeadlineExceeded(SearchWithManyClauses(1s).status()));
   EXPECT_LE(GetLoop().GetTime() - start_time, 1100ms);
   nodes_.RunFor(21s);  // The compilation outlasts the request.
+}
+
+TEST_F(CostlyRequestTest, PartialPageWaitsForTheLogUntilItsDeadline) {
+  const auto set_paused = [&](bool is_paused) {
+    for (const size_t index : {1, 2}) {
+      is_paused ? nodes_.PauseNode(index) : nodes_.ResumeNode(index);
+    }
+  };
+  SearchRequest request{MakeRequestVectors({std::vector{0.0F}, 1}),
+                        {.k = 3, .timeout = 1s, .allow_partial = true},
+                        GetLoop().GetTime()};
+  request.hit_options.group_by = "seller";
+  set_paused(true);
+  std::optional<absl::StatusOr<std::vector<SearchResult>>> results;
+  Spawn(GetLoop(), nodes_.GetService(0).Search("items", request),
+        [&](auto outcome) { results = std::move(outcome); });
+  nodes_.RunFor(700ms);
+  set_paused(false);
+  nodes_.RunFor(1s);
+  ASSERT_TRUE(results.has_value());
+  ASSERT_OK(*results);
+  EXPECT_EQ((**results)[0].hits.size(), 3);
 }
 
 TEST_F(CostlyRequestTest, DropsGetThatExpiresBeforeItReadsTheTail) {

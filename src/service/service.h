@@ -90,6 +90,8 @@ struct SearchOptions {
   // The other fields are for the rounds of a HitSelection.
   // The SearchClass::GetIndex of its request.
   std::optional<uint32_t> request_class_index;
+  // With `allow_partial`: the segments get only a part of the time.
+  bool may_have_later_rounds = false;
   // With `allow_partial`: they are not asked, and count as missing. Ascending.
   std::vector<SegmentId> excluded_segment_ids;
   // Limits the records of `includes_attributes` to this scalar attribute.

@@ -77,8 +77,11 @@ class BatchAttempt {
     const Snapshot& snapshot =
         is_early ? collection_.GetRecentSnapshot(kEarlySnapshotAge)
                  : GetFreshSnapshot();
-    const ReadScope scope =
-        context_.fanout.CreateScope(snapshot, batch_.segment_deadline);
+    MonotonicTime deadline = batch_.segment_deadline;
+    if (batch_.options.may_have_later_rounds) {
+      deadline -= (deadline - context_.loop.GetTime()) / kLaterRoundTimeDivisor;
+    }
+    const ReadScope scope = context_.fanout.CreateScope(snapshot, deadline);
     const SearchJob job{
         .context = context_,
         .scope = scope,

@@ -12,6 +12,10 @@
 
 namespace sivf {
 
+// A round that may wait for a missing segment leaves this part of the remaining
+// time to the later rounds of its selection.
+inline constexpr int kLaterRoundTimeDivisor = 2;
+
 // Requests that are searched together.
 struct SearchBatch {
   using Results = absl::StatusOr<std::vector<SearchResult>>;

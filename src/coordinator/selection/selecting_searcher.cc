@@ -9,6 +9,7 @@
 #include "base/quoted_text.h"
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
+#include "coordinator/search/fresh_search.h"
 #include "coordinator/search/search_executor.h"
 #include "coordinator/snapshot_reads.h"
 
@@ -16,14 +17,9 @@ namespace sivf {
 namespace {
 
 // With `allow_partial`, a round may wait for a missing segment until its
-// deadline. It leaves this part of the remaining time to the tail or, if
-// further rounds may follow, to those.
+// deadline. Unless further rounds may follow, it leaves this part of the
+// remaining time to the tail.
 constexpr int kTailTimeDivisor = 4;
-constexpr int kLaterRoundTimeDivisor = 2;
-
-// Searches share a batch only if their timeouts are equal, so that of a batched
-// round is reduced in this many steps.
-constexpr int kTimeoutStepCount = 16;
 
 // The keys of the excluded groups exist in the selection, in the filter and in
 // a request.
@@ -169,19 +165,11 @@ Task<SelectingSearcher::Results> SelectingSearcher::RunBatchedRound(
       SearchOptions options,
       HitSelection(request.options, request.hit_options).PlanRound());
   options.excluded_segment_ids = request.unanswered_segment_ids;
-  Duration reserved_time{};
-  if (options.allow_partial && SkipsHits(request.hit_options)) {
-    const Duration step =
-        std::max(options.timeout / kTimeoutStepCount, Duration(1));
-    const Duration remaining_time =
-        std::max(request.deadline - context_.loop.GetTime(), Duration());
-    reserved_time = remaining_time / kLaterRoundTimeDivisor / step * step;
-    options.timeout -= reserved_time;
-  }
-  SIVF_CO_ASSIGN_OR_RETURN(
-      std::vector<SearchResult> results,
-      co_await batcher_.Search(request.collection, queries, options,
-                               request.deadline - reserved_time));
+  options.may_have_later_rounds =
+      options.allow_partial && SkipsHits(request.hit_options);
+  SIVF_CO_ASSIGN_OR_RETURN(std::vector<SearchResult> results,
+                           co_await batcher_.Search(request.collection, queries,
+                                                    options, request.deadline));
   for (const SearchResult& result : results) request.RecordRound(result);
   co_return results;
 }
