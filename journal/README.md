@@ -597,6 +597,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [abort-above-1024-cpus](bug-abort-above-1024-cpus.md),
 [alias-follows-recreated-collection](bug-alias-follows-recreated-collection.md),
 [alias-is-reported-as-healthy](bug-alias-is-reported-as-healthy.md),
+[alias-of-dropped-collection-is-ready](bug-alias-of-dropped-collection-is-ready.md),
 [alias-switch-fails-job-of-limited-key](bug-alias-switch-fails-job-of-limited-key.md),
 [avx2-without-f16c](bug-avx2-without-f16c.md),
 [certificate-keeps-final-dot](bug-certificate-keeps-final-dot.md),
@@ -625,8 +626,10 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [printed-distance-is-no-cursor](bug-printed-distance-is-no-cursor.md),
 [resolver-state-leaks-at-exit](bug-resolver-state-leaks-at-exit.md),
 [retry-acts-on-recreated-collection](bug-retry-acts-on-recreated-collection.md),
+[reused-alias-name-reaches-jobs](bug-reused-alias-name-reaches-jobs.md),
 [silent-first-address](bug-silent-first-address.md),
 [simulation-seeds-stall](bug-simulation-seeds-stall.md),
 [split-read-mixes-aliased-collections](bug-split-read-mixes-aliased-collections.md),
+[stride-stays-in-interleaved-zone](bug-stride-stays-in-interleaved-zone.md),
 [tls-absolute-host-names](bug-tls-absolute-host-names.md),
 [up-waits-for-exited-etcd-member](bug-up-waits-for-exited-etcd-member.md)

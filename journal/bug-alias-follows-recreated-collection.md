@@ -21,3 +21,7 @@ Aliases of 0.4.0 have no ID. The options were:
 
 **Tests.** `test_alias_does_not_name_a_later_collection_of_the_same_name`, and the end of `test_alias_and_unfinished_restores_continue` for 0.4.0's alias.
 The finder's script for the lagging node relied on the attachment. It passes with one more `PUT` of the alias after each creation.
+
+**Independent check.** A developer who did not write the fix found that copy as strict as the original. Its faults, timing and assertions are the same.
+It fails on 0.4.0 in its first round with the original 503 and 409, and passes all four rounds now. The tests above did not cover its case, since none has a node with an outdated catalog.
+`IncarnationSimulationTest.NodeThatMissedARecreationDoesNotRefuseASessionOfAnAlias` now does: it fails with that 409 if the target is resolved by name again.

@@ -6,7 +6,7 @@
 
 **Cause.** Each call on a job was authorized by the alias's current collection, and by that collection's name.
 
-**Fix.** A job records the alias through which it was submitted, and a key with that alias keeps the job. The other jobs of an alias's collection are matched by its ID.
+**Fix.** A job records [the ID of the alias](bug-reused-alias-name-reaches-jobs.md) through which it was submitted, and a key with that alias keeps the job. The other jobs of an alias's collection are matched by its ID.
 
 **Cost.** A switch does not end the access to a backup that is in progress; cancel the job for that.
 

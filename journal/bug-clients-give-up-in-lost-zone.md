@@ -7,6 +7,7 @@
 **Cause.** A call tried neighbors in the list, and three or four timeouts exhausted its deadline. A node that was cut off answered 503 after 10 s, and was not avoided afterwards.
 
 **Fix.** Both clients advance by a stride near 0.382 of the list's length, and coprime to it. The commands also avoid an endpoint after a 5xx, for ten times its duration.
+That stride [had a bug](bug-stride-stays-in-interleaved-zone.md), and was replaced.
 
 Only that option was built:
 

@@ -9,6 +9,7 @@ from support.client import Collection, get_hit_ids
 from support.cluster import run_sivf
 from support.grpc_client import expect_error, messages, open_stub
 from support.metrics import scrape_metrics
+from support.waiting import wait_until
 from support.workload import assert_error
 
 
@@ -183,6 +184,25 @@ def test_alias_has_the_health_of_its_collection_and_no_gauges(collections):
     assert metrics.get_sum("sivf_collection_segments", collection=old.name) == segment_count
     with pytest.raises(AssertionError, match="no sample"):
         metrics.get_sum("sivf_collection_segments", collection=alias.name)
+
+
+def test_alias_of_a_dropped_collection_is_not_ready(collections):
+    old, _, alias = collections
+
+    def get_entry():
+        entries = alias.client.call("GET", "/v1/cluster")["collections"]
+        return next(entry for entry in entries if entry["name"] == alias.name)
+
+    set_alias(alias, old)
+    alias.client.call("DELETE", old.path)
+    old.create(2)
+    assert_error(alias.send("count"), 404, "NOT_FOUND")
+    wait_until(lambda: "was dropped" in get_entry()["waiting_reason"], "the drop is reported")
+    assert not get_entry()["ready"]
+    status = json.loads(run_sivf("status", "--json", "--endpoint", alias.client.endpoint).stdout)
+    assert not any("was dropped" in str(node["warnings"]) for node in status["nodes"])
+    set_alias(alias, old)
+    wait_until(lambda: get_entry()["ready"], "the alias is ready")
 
 
 def test_session_stays_bound_to_its_collection(collections):

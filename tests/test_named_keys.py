@@ -138,6 +138,24 @@ def test_limited_key_keeps_only_its_own_jobs_after_a_switch(cluster):
         admin.call("DELETE", other_path)
 
 
+@pytest.mark.parametrize("kind", ["aliases", "collections"])
+def test_key_for_a_reused_name_reaches_no_job_of_the_deleted_alias(cluster, kind):
+    admin, reader = get_client(cluster, ADMIN_KEY), get_client(cluster, READER_KEY)
+    job_path = f"/v1/jobs/{Collection(admin, 'current').post('backups')['job_id']}"
+    reader.call("GET", job_path)
+    admin.call("DELETE", "/v1/aliases/current")
+    body = {"collection": "secret"} if kind == "aliases" else {"dimension": 2}
+    admin.call("PUT", f"/v1/{kind}/current", body)
+    try:
+        assert_error(reader.send("GET", f"{job_path}/parts/0"), 403, "PERMISSION_DENIED")
+        for method in ("GET", "DELETE"):
+            assert_error(reader.send(method, job_path), 403, "PERMISSION_DENIED")
+    finally:
+        admin.call("DELETE", f"/v1/{kind}/current")
+        admin.call("PUT", "/v1/aliases/current", {"collection": "shoes"})
+        admin.send("DELETE", job_path)
+
+
 @pytest.mark.parametrize("invalid_line", ["a line with an error", f"// {KEY_LINES[3]}"])
 def test_syntax_error_does_not_prevent_a_revocation(cluster, key_file, invalid_line):
     def wait_for_reader_status(status):

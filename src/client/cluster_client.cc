@@ -1,8 +1,6 @@
 #include "client/cluster_client.h"
 
 #include <algorithm>
-#include <cmath>
-#include <numeric>
 #include <set>
 #include <utility>
 
@@ -10,6 +8,7 @@
 #include "api/http/routes.h"
 #include "base/async.h"
 #include "base/quoted_text.h"
+#include "client/endpoint_order.h"
 #include "client/json_fields.h"
 #include "rpc/asio_event_loop.h"
 
@@ -36,24 +35,6 @@ constexpr CallOptions kBoundedAttempts = {.attempt_timeout = 6s};
 // An endpoint that has failed is avoided for this multiple of the attempt's
 // duration.
 constexpr int kExclusionFactor = 10;
-
-// Returns the step from one endpoint to the next that a call tries. Neighbors
-// in the list tend to share a zone, so it is near the golden section, which
-// spreads any number of attempts evenly. It is coprime, so they reach every
-// endpoint.
-size_t ComputeStride(size_t endpoint_count) {
-  const auto get_deviation = [&](size_t stride) {
-    return std::abs((static_cast<double>(stride) / endpoint_count) - 0.382);
-  };
-  size_t best_stride = 1;
-  for (size_t stride = 2; 2 * stride < endpoint_count; ++stride) {
-    if (std::gcd(stride, endpoint_count) == 1 &&
-        get_deviation(stride) < get_deviation(best_stride)) {
-      best_stride = stride;
-    }
-  }
-  return best_stride;
-}
 
 // Yields an error if the endpoint falls silent before `response` is resolved.
 Task<absl::Status> ProbeEndpoint(
@@ -83,8 +64,10 @@ absl::StatusOr<std::unique_ptr<ClusterClient>> ClusterClient::Create(
 size_t ClusterClient::SelectFirstIndex(const CallOptions& options) const {
   const size_t first_index = options.endpoint_index.value_or(preferred_index_);
   if (!options.attempt_timeout.has_value()) return first_index;
-  for (size_t offset = 0; offset < clients_.size(); ++offset) {
-    const size_t index = (first_index + (offset * stride_)) % clients_.size();
+  for (size_t step = 0; step < clients_.size(); ++step) {
+    const size_t index =
+        (first_index + ComputeEndpointOffset(step, stride_, clients_.size())) %
+        clients_.size();
     if (exclusion_end_times_[index] <= loop_.GetTime()) return index;
   }
   return first_index;
@@ -119,12 +102,15 @@ Task<absl::StatusOr<HttpResponse>> ClusterClient::SendAttempt(
 
 Task<absl::StatusOr<std::string>> ClusterClient::CallForText(
     HttpRequest request, MonotonicTime deadline, CallOptions options) {
-  size_t index = SelectFirstIndex(options);
+  const size_t first_index = SelectFirstIndex(options);
   Duration backoff = kInitialBackoff;
   absl::Status last_refusal;
   std::set<size_t> untrusted_indexes;
-  for (size_t attempt_count = 1;; ++attempt_count, index += stride_) {
-    index %= clients_.size();
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    const size_t index =
+        (first_index +
+         ComputeEndpointOffset(attempt_count - 1, stride_, clients_.size())) %
+        clients_.size();
     // Shared, because an abandoned attempt may outlive this task.
     const auto upload_time = std::make_shared<Duration>();
     if (options.excludes_upload_time) {
@@ -188,8 +174,9 @@ Task<absl::Status> ClusterClient::SelectEndpoint() {
   std::vector<EventLoop::TimerId> timer_ids(clients_.size());
   for (size_t index = 0; index < clients_.size(); ++index) {
     timer_ids[index] =
-        loop_.StartTimer(start_time + (index * kNextEndpointDelay),
-                         [=, this] { call_endpoint(index * stride_); });
+        loop_.StartTimer(start_time + (index * kNextEndpointDelay), [=, this] {
+          call_endpoint(ComputeEndpointOffset(index, stride_, clients_.size()));
+        });
   }
   const absl::Status status = co_await first_outcome;
   for (const auto& timer_id : timer_ids) loop_.CancelTimer(timer_id);

@@ -7,6 +7,7 @@
 #include "client/cluster_client.h"
 #include "client/json_fields.h"
 #include "rpc/asio_event_loop.h"
+#include "service/absent_alias_target.h"
 
 namespace sivf {
 namespace {
@@ -111,7 +112,10 @@ Task<absl::Status> AddOwnView(AsioEventLoop& loop,
                            co_await FetchOwnView(loop, credentials, node));
   json::array warnings;
   for (const json::value& collection : GetArrayField(view, "collections")) {
-    if (GetBoolField(collection, "ready")) continue;
+    if (GetBoolField(collection, "ready") ||
+        GetStringField(collection, "waiting_reason") ==
+            kAbsentAliasTargetReason)
+      continue;
     warnings.emplace_back(absl::StrFormat(
         "collection '%s': %s", GetStringField(collection, "name"),
         GetStringField(collection, "waiting_reason")));

@@ -130,6 +130,30 @@ TEST_F(IncarnationSimulationTest,
 }
 
 TEST_F(IncarnationSimulationTest,
+       NodeThatMissedARecreationDoesNotRefuseASessionOfAnAlias) {
+  const AliasDescription alias{"shop", kName};
+  const std::optional<std::string> no_session;
+  ASSERT_OK(collection_.Call(&Service::SetAlias, alias, no_session));
+  ASSERT_OK(
+      nodes_.Call(coordinator_index_, &Service::CreateSession, alias.alias));
+  nodes_.IsolateNode(coordinator_index_);
+  RecreateCollection();
+  ASSERT_OK(collection_.Call(&Service::SetAlias, alias, no_session));
+  const WriteIdentity identity{
+      collection_.Call(&Service::CreateSession, alias.alias).value(), 1};
+  const std::vector<RowId> ids = {7};
+
+  // The node reaches its peers before the store.
+  nodes_.GetNetwork().UnblockAllLinks();
+  StartRequest(nodes_.GetService(coordinator_index_)
+                   .DeleteRows(alias.alias, ids, identity));
+  nodes_.RunFor(3s);
+  const absl::Status status = ResumeRequest();
+  EXPECT_TRUE(status.ok() || absl::IsUnavailable(status)) << status;
+  EXPECT_OK(collection_.Call(&Service::DeleteRows, alias.alias, ids, identity));
+}
+
+TEST_F(IncarnationSimulationTest,
        PausedSearchDoesNotAnswerFromTheNewCollection) {
   collection_.UpsertRows(0, 100);
   ASSERT_OK(collection_.Compact());

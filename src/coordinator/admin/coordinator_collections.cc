@@ -17,6 +17,7 @@
 #include "coordinator/snapshot_reads.h"
 #include "metadata/manifest.h"
 #include "quarantine/quarantine_monitor.h"
+#include "service/absent_alias_target.h"
 
 namespace sivf {
 namespace {
@@ -123,6 +124,16 @@ Task<absl::Status> CheckUpdatedReplicationFactor(
   const bool is_answered = co_await collection.IsAnsweredBySession(
       session->index, update.identity->sequence_number, deadline);
   co_return is_answered ? absl::OkStatus() : status;
+}
+
+// Returns the formatted ID of the alias `name`, or else an empty string.
+std::string FindAliasId(const CollectionRegistry& registry,
+                        const std::string& name) {
+  for (const auto& [id, collection] : registry.GetCollections()) {
+    if (collection->IsAlias() && collection->GetName() == name)
+      return FormatCollectionId(id);
+  }
+  return "";
 }
 
 }  // namespace
@@ -382,8 +393,12 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
     const Snapshot& snapshot = row_source.GetLatestSnapshot();
     const LogStatus log = collection->GetLog().GetStatus();
     absl::Status readiness = CheckCollectionReadiness(*collection);
-    if (collection->IsAlias())
-      readiness.Update(CheckCollectionReadiness(row_source));
+    if (collection->IsAlias()) {
+      readiness.Update(target == collections.end() ||
+                               snapshot.manifest->is_dropped()
+                           ? absl::UnavailableError(kAbsentAliasTargetReason)
+                           : CheckCollectionReadiness(row_source));
+    }
     cluster.collections.push_back(
         {.name = collection->GetName(),
          .log_node_ids = log.replica_node_ids,
@@ -437,7 +452,7 @@ Service::Result<std::string> Coordinator::CreateEntryHandle(
     handle.collection_id = collection->GetId();
     if (command.has_submit_job()) {
       command.mutable_submit_job()->mutable_job()->set_alias(
-          alias_use == proto::ALIAS_NONE ? "" : name);
+          alias_use == proto::ALIAS_NONE ? "" : FindAliasId(registry_, name));
     }
     if (!identity.has_value()) return collection->Propose(command, deadline);
     if (const auto former_id =

@@ -31,7 +31,22 @@ proto::Command MakeSubmitCommand(proto::Job::Kind kind) {
   return command;
 }
 
-JobDescription MakeJobDescription(const Collection& collection,
+// Returns the name of the alias through which `job` was submitted, or an empty
+// string if there was none or it was deleted.
+std::string FindAliasName(const CollectionRegistry& registry,
+                          const proto::Job& job) {
+  if (job.alias().empty()) return "";
+  for (const auto& [id, collection] : registry.GetCollections()) {
+    if (collection->IsAlias() &&
+        !collection->GetLatestSnapshot().manifest->is_dropped() &&
+        FormatCollectionId(id) == job.alias())
+      return collection->GetName();
+  }
+  return "";
+}
+
+JobDescription MakeJobDescription(const CollectionRegistry& registry,
+                                  const Collection& collection,
                                   const proto::Job& job) {
   return {.job_id = EntryHandle{collection.GetId(), job.job_id()}.Format(),
           .collection_name = collection.GetName(),
@@ -41,7 +56,7 @@ JobDescription MakeJobDescription(const Collection& collection,
           .error = {static_cast<absl::StatusCode>(job.error_code()),
                     job.error_message()},
           .collection_id = collection.GetId(),
-          .alias = job.alias()};
+          .alias = FindAliasName(registry, job)};
 }
 
 // Names the job that a repeated request can replace. `sivf restore` reads the
@@ -393,7 +408,7 @@ Service::Result<JobDescription> Coordinator::DescribeJob(std::string job_id,
       co_return MarkJobExpired(MakeUnknownJobError(job_id));
     }
     if (IsFinished(*job) || context_.loop.GetTime() >= wait_end) {
-      co_return MakeJobDescription(collection, *job);
+      co_return MakeJobDescription(registry_, collection, *job);
     }
     co_await collection.WaitForManifestChange(wait_end);
   }
@@ -419,7 +434,7 @@ Service::Result<std::vector<JobDescription>> Coordinator::ListJobs(
     if (collection->IsClosed() || manifest.is_dropped()) continue;
     for (const proto::Job& job : manifest.jobs()) {
       if (job.is_restore_record()) continue;
-      jobs.push_back(MakeJobDescription(*collection, job));
+      jobs.push_back(MakeJobDescription(registry_, *collection, job));
     }
   }
   co_return jobs;

@@ -275,14 +275,17 @@ class Dispatcher:
 def _find_next_endpoint(endpoints: list[str], failed_endpoint: str, candidates: list[str]) -> str:
     """Returns the first candidate in strides from `failed_endpoint`.
 
-    Neighbors in `endpoints` tend to share a zone. A stride near the golden section spreads any
-    number of attempts evenly, and one that is coprime to the length reaches every endpoint.
+    A stride near half of the length leaves a zone that is listed as a block. Unless it or its
+    complement is a multiple of 3, it also changes an interleaved zone, with or without a wrap.
     """
     count = len(endpoints)
-    strides = (stride for stride in range(1, count + 1) if math.gcd(stride, count) == 1)
-    stride = min(strides, key=lambda stride: abs(stride / count - 0.382))
+    strides = (stride for stride in range(count // 2, 1, -1) if stride % 3 and (count - stride) % 3)
+    stride = next(strides, 1)
+    # Each cycle of strides starts one endpoint after the previous one.
+    cycle_length = count // math.gcd(stride, count)
     start = endpoints.index(failed_endpoint) if failed_endpoint in endpoints else 0
-    order = (endpoints[(start + step * stride) % count] for step in range(1, count + 1))
+    offsets = (step * stride + step // cycle_length for step in range(1, count))
+    order = (endpoints[(start + offset) % count] for offset in offsets)
     return next((endpoint for endpoint in order if endpoint in candidates), candidates[0])
 
 
