@@ -193,6 +193,27 @@ TEST_P(SingleFaultTest, ReplacesACopyThatItsHolderCannotRewrite) {
   collection_.VerifyRows();
 }
 
+TEST(AbsentWorkerTest, UpsertsContinueBeyondTheLimitOfTheTail) {
+  constexpr size_t kBatchRowCount = 200;
+  MaintainedCollection::Options options{.node_count = kNodeCount,
+                                        .auto_compaction = true};
+  // About 30 batches, far below the nodes' memory budget.
+  options.controller.state_limits.set_max_tail_bytes(600'000);
+  MaintainedCollection collection(options);
+  SimulatedNodes& nodes = collection.GetNodes();
+  ASSERT_OK(collection.Call(&Service::UpdateCollection, kName,
+                            SettingsUpdate{.replication_factor = kNodeCount}));
+  collection.UpsertRows(0, kBatchRowCount);
+  ASSERT_OK(collection.Compact());
+  nodes.CrashNode((collection.GetClientIndex() + 1) % kNodeCount);
+  nodes.RunFor(15s);
+  for (size_t batch = 1; batch < 60 && !HasFailure(); ++batch) {
+    collection.UpsertRows(batch * kBatchRowCount, kBatchRowCount);
+    nodes.RunFor(5s);
+  }
+  collection.VerifyRows();
+}
+
 TEST(AbsentWorkerTest, DeletesContinueWithFewerWorkersThanReplicationFactor) {
   constexpr size_t kRowCount = 6000;
   constexpr size_t kDeletedRowCount = 100;  // Per request.

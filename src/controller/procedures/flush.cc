@@ -10,6 +10,7 @@
 #include "controller/steps/build_step.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/manifest.h"
+#include "metadata/state_limits.h"
 #include "metadata/task_methods.h"
 
 namespace sivf {
@@ -115,6 +116,17 @@ Task<absl::StatusOr<std::vector<TaskInput>>> PlanFlushTasks(
       });
 }
 
+// Returns whether the tail approaches a node's memory budget or its own limit.
+bool AreWritesAtRisk(const Term& term) {
+  // The limit counts more overhead per row than the stored bytes do.
+  constexpr uint64_t kLimitDivisor = 4;
+  const Snapshot& snapshot = term.GetCollection()->GetLatestSnapshot();
+  return IsFlushRequested(*snapshot.manifest) ||
+         snapshot.tail.GetStoredByteCount() >=
+             GetStateLimits(*snapshot.manifest).max_tail_bytes() /
+                 kLimitDivisor;
+}
+
 }  // namespace
 
 Task<absl::Status> FlushTail(const Transaction& transaction,
@@ -123,7 +135,7 @@ Task<absl::Status> FlushTail(const Transaction& transaction,
   scope.reclaims_space = true;
   scope.allows_fewer_holders = true;
   const auto manifest = scope.term.GetManifest();
-  scope.allows_fewer_workers = IsFlushRequested(*manifest);
+  scope.allows_fewer_workers = AreWritesAtRisk(scope.term);
   const TaskInput input = MakeTailInput(
       transaction.GetId(),
       scope.term.GetCollection()->GetLatestSnapshot().tail.GetRowCount());
