@@ -67,6 +67,17 @@ Refusals lasted up to 3 s in the runs without a pause, and the 150,000 rows took
 The limit in these runs was `RLIMIT_DATA`, which counts address space. An idle node has 300 MiB of it, and jemalloc never unmaps, so the run with 150,000 rows reached 1,750 MiB and aborted under 1,536 while 523 were resident.
 With `MALLOC_CONF=retain:false` it reached 760. That option stays off, since its effect on imports was not measured. No cgroup limit was tested.
 
+`bench/time_updates.py --duration 12` ran on four cores at a load average of 75 to 100, so only large differences count. Times are in ms, for one run at 10,000 rows and three at 1M. Only the last pair ran back to back.
+
+| | 10,000 rows: 0.4.0; now | 1M rows, 0.4.0 | 1M rows, now |
+|---|---|---|---|
+| Search without a filter beside the feed, median | 1.9; 2.4 | 3.9, 1.8, 3.1 | 4.3, 2.9, 3.6 |
+| The same with a price filter | 3.1; 4.1 | 10.0, 3.8, 7.8 | 10.6, 9.2, 11.1 |
+| Update of 10,000 rows, median | 113; 113 | 111, 108, 161 | 114, 111, 161 |
+| The slowest count after an update of all rows | 16; 22 | 366, 318, 854 | 37, 47, 182 |
+
+The filtered search was slower in every comparison, but so was the unfiltered one, which uses no overlay. A quiet machine has to settle whether the new overlays cost it anything.
+
 ## Open
 
 - The growth of an update by filter is estimated from 64 rows, without the earlier patches that it copies. Each coordinator knows only its own updates in flight, and admits one large one at a time. That took the last row of the table from 1,499 to 1,130 MiB, which still exceeds the budget.
