@@ -24,3 +24,11 @@ At first, a voter without a view did not respond, as before. After a rollback of
 The former replicas then took their lease from etcd, and served (`OneRestartedVoterFencesThePairOnAnOutdatedStore`).
 
 Merging that voter's fences would let one directory of a clone stop the original's log. So its response counts in no quorum and is not merged, but it forbids a lease from etcd alone.
+
+## What it costs
+
+A model-run test of this design found that an emptied etcd admits every directory, so the fence of a recovered clone then spreads and stops the original's log.
+That directory equals the only voter of a majority that knows of a real recovery, whose word must suffice. The log stops rather than serves.
+If the clone's recovery was interrupted before it reached the catalog, its directory is admitted even with an intact etcd. Release 0.4.0 had neither outage.
+`sivf node recover` then continued with all rows in two of three simulated runs. In the third it refused, since one running replica reported no entries; the cause was not examined.
+`FenceOfACloneStopsNoLogOnAnEmptiedStore` is expected to fail at the stop.

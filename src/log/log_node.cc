@@ -621,6 +621,12 @@ std::string LogNode::GetWaitingReason() const {
           context_.disk_space.available_bytes,
           GetReservedBytes(context_.disk_space, DiskPriority::kDeletion));
     }
+    if (const Duration duration = context_.GetPendingWriteDuration();
+        duration >= kExclusionDelay && !replica.IsAdmitted()) {
+      return absl::StrFormat(
+          "the disk is stalled: a write to the log's files has lasted for %d s",
+          duration / 1s);
+    }
     if (!replica.IsRecovered()) {
       return "this log replica is recovering from a leader that the third "
              "replica or etcd confirms";

@@ -1,5 +1,7 @@
 // Forced recovery, full disks and recall measurement on simulated nodes.
 
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "base/logging.h"
@@ -228,6 +230,33 @@ TEST_P(OperationsTest, RecoveryKeepsRowsWhoseFilesTheLostEntriesHadReplaced) {
                     .value_or(std::vector<std::string>()),
                 IsEmpty());
   }
+}
+
+TEST_P(OperationsTest, RecoveryKeepsTheRowsThatOnlyAStaleReplicaHolds) {
+  const auto set_replication_factor = [&](uint32_t factor) {
+    EXPECT_OK(collection_.Call(&Service::UpdateCollection, kName,
+                               SettingsUpdate{.replication_factor = factor}));
+  };
+  collection_.SetClientIndex(4);
+  set_replication_factor(kNodeCount);
+  ASSERT_OK(collection_.Compact(/*is_full=*/true));
+  // Node 2 has every row, and misses the replacement of every segment.
+  nodes_.CrashNode(2);
+  nodes_.RunFor(5s);
+  set_replication_factor(2);
+  collection_.DeleteRows(0, 100);
+  ASSERT_OK(collection_.Compact(/*is_full=*/true));
+  nodes_.RunFor(30s);
+  for (const size_t node : {0, 1, 3, 4}) nodes_.CrashNode(node);
+  for (const size_t node : {2, 4}) nodes_.StartNode(node);
+  nodes_.RunFor(10s);
+
+  const CollectionRecovery recovery = Recover(4);
+
+  ASSERT_OK(recovery.error);
+  // Expected to fail; see journal/bug-recovery-discards-replaced-segment.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountDiscardedRows(recovery), 0),
+                          "CountDiscardedRows");
 }
 
 void RestartWithoutModels(SimulatedNodes& nodes) {

@@ -337,6 +337,26 @@ TEST_P(RecoveryFenceTest, TransactionOfTheFormerHistoryIsNotCommitted) {
   collection_.VerifyRows();
 }
 
+// On an emptied store, its voter equals the only one that knows of a recovery.
+TEST_P(RecoveryFenceTest, FenceOfACloneStopsNoLogOnAnEmptiedStore) {
+  std::vector<MemoryFileSystem::Image> disks(kNodeCount);
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    disks[node] = nodes_.GetFileSystem(node).SaveImage();
+  }
+  CutOff({replicas_[0], replicas_[1]});
+  ASSERT_OK(Recover(3));
+  for (size_t node = 0; node < kNodeCount; ++node) {
+    nodes_.CrashNode(node);
+    if (node != 4) nodes_.GetFileSystem(node).RestoreImage(disks[node]);
+  }
+  nodes_.GetStore().RestoreImage({});
+  nodes_.HealPartitions();
+  for (size_t node = 0; node < kNodeCount; ++node) nodes_.StartNode(node);
+  nodes_.RunFor(20s);
+  // Expected to fail; see journal/recovery-fences.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(GetRow(3).ok()), "GetRow");
+}
+
 // A store that was rolled back equals one that has seen no recovery.
 TEST_P(RecoveryFenceTest,
        RolledBackStoreRevivesNoPairWhileTheOtherVotersAreDown) {

@@ -13,6 +13,14 @@ DIRECTORY = Path(__file__).parent
 REPOSITORY = DIRECTORY.parents[1]
 # The rows whose expected failure is a C++ test, with its file and its name.
 CPP_TESTS = {
+    "A forced recovery can discard rows that a stale replica holds": (
+        "src/node/operations_test.cc",
+        "RecoveryKeepsTheRowsThatOnlyAStaleReplicaHolds",
+    ),
+    "One directory of a recovered clone can stop a log": (
+        "src/node/recovery_fence_test.cc",
+        "FenceOfACloneStopsNoLogOnAnEmptiedStore",
+    ),
     "A batch's scan of fresh rows takes 7 MB": (
         "src/tail/tail_memory_test.cc",
         "ScratchMemoryDoesNotGrowWithRowCount",
