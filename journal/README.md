@@ -145,6 +145,7 @@ Each entry records one design decision or one bug: the problem, the options with
 
 ## Testing and reviews
 
+- [Independent tests of the fixes for 0.5.0](independent-tests-0.5.0.md): what they covered, the regressions they found, and the open leads.
 - [Log simulation](log-simulation.md): its faults and checks.
 - [Why random faults missed the targeted scenarios](simulation-gaps.md): what random faults did not reach.
 - [The black-box fault suite](fault-suite.md): recording and checking real processes.
