@@ -326,7 +326,7 @@ class CollectionOperations:
             body = fields | {"vectors": queries, "k": k}
             response = yield from self._post("search_batch", body, _get_server_timeout_s(fields))
             results = list(map(encoding.decode_search_result, response["results"]))
-            return results[0].collection_id, results
+            return (results[0].collection_id if results else ""), results
 
         batches = yield from self._read_batches(read_batch, range(0, len(matrix), batch_size))
         return list(itertools.chain.from_iterable(batches))
