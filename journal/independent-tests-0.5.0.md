@@ -27,7 +27,11 @@ Two finds of that run are open: the clone's fence that stops a log, and the rows
 The same testers compared the changed tests with the former ones. Three had become weaker and were restored: the upgrade tests that no longer ran against 0.3.0, the message of a lost import part, and the load with one of three nodes down.
 The fixture of 0.4.0 has no deliberately raised effort level. The model switch with dual writes through the alias is corrected only in the manual, and has no test.
 
-No independent check has seen the later changes: `AuditFiles`, `BackupFilesTest`, `ImportReplayTest`, two tests of `test_backup.py`, `test_endpoint_order.py`, and the filter of the overlay's slice test.
+A further review, by reading, covered the later changes. `BackupFilesTest` and the slices of an unfolded write by filter had lost checks, which are restored.
+Two gaps remain: `EditSimulationTest` no longer runs an import without `rows_precede_job`, and no test shows that an overlay itself stops at the deadline.
+
+One shard of `KeepsPromisesUnderRandomFaults` kept every promise, but failed its coverage check: all 24 of its cut links ended at the controller. The other shards had 4 to 11 other ones, and about one build in 67 has a shard with none.
+The first replacement ran further seeds for any missing state. The review rejected it, since that would hide a change that makes a state rare. Now only this fault, which the harness alone draws, gets further seeds. The other seeds and checks are unchanged.
 
 ## Leads that nobody has reproduced
 

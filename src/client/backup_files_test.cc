@@ -72,6 +72,8 @@ TEST_F(BackupFilesTest, ReadsEveryRangeWithinItsSizeBoundAfterPowerLoss) {
       EncodePartWithAttributes(MakeRows(0, 10), true).size();
   EXPECT_EQ(*reader.CountPartRows(0, 4 * total_bytes), 10);
   const size_t first_file_rows = *reader.CountPartRows(0, 0);
+  ASSERT_EQ(first_file_rows, 4);
+  EXPECT_EQ(*reader.CountPartRows(4, 0), 6);
   for (size_t max_bytes = 0; max_bytes < 4 * total_bytes; ++max_bytes) {
     const size_t row_count = *reader.CountPartRows(0, max_bytes);
     if (row_count == first_file_rows) continue;

@@ -3,6 +3,7 @@
 // seed and prints its faults and the nodes' messages.
 
 #include <optional>
+#include <string_view>
 #include <utility>
 
 #include "base/logging.h"
@@ -188,7 +189,6 @@ TEST_P(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
                  "replaced processes",
                  "refused duplicates",
                  "cut links of the controller",
-                 "cut links between other nodes",
                  "corrupt files",
                  "corrupt temporary files",
                  "disks lost after the removal of files",
@@ -200,6 +200,21 @@ TEST_P(ClusterSimulationTest, KeepsPromisesUnderRandomFaults) {
                  "checkpoints",
                  "checkpoints larger than a message",
                  "automatic flushes"});
+
+  // The harness alone draws this fault, about seven times per shard. A shard
+  // whose seeds miss it by chance runs further ones, which no other shard has.
+  constexpr std::string_view kRareFault = "cut links between other nodes";
+  constexpr uint64_t kFirstFurtherSeed = uint64_t{1} << 32;
+  constexpr uint64_t kMaxFurtherSeedCount = 100;
+  for (uint64_t i = 0; is_full_run && coverage[kRareFault] == 0 &&
+                       i < kMaxFurtherSeedCount && !HasFailure();
+       ++i) {
+    const uint64_t seed =
+        kFirstFurtherSeed + (GetParam() * kMaxFurtherSeedCount) + i;
+    SCOPED_TRACE(absl::StrFormat("SIVF_FIRST_SEED=%d SIVF_SEED_COUNT=1", seed));
+    ClusterFaultRun(seed, coverage).Run();
+  }
+  EXPECT_TRUE(!is_full_run || coverage[kRareFault] > 0) << "no " << kRareFault;
 }
 
 TEST_P(ClusterSimulationTest, LosesNoWriteWhenNodesRestartBesideALostOne) {

@@ -126,6 +126,24 @@ TEST_F(CostlyFilterTest, SegmentIsEvaluatedInSteps) {
             10);
 }
 
+TEST_F(CostlyFilterTest, UnfoldedWriteByFilterIsEvaluatedInSteps) {
+  UpsertRows(/*row_count=*/2000, kElementCount);
+  MoveRowsIntoSegments();
+  nodes_.GetExecutorDelays().background = {50s, 50s};  // Delays the fold.
+  constexpr size_t kMatchCount = 120;
+  const int64_t seller = -1;
+  ASSERT_OK(
+      nodes_.Call(0, &Service::EditRows, "items",
+                  EditRequest{.filter = MakeRangeFilter(kMatchCount),
+                              .patches = {MakeRecord({{"seller", seller}})}},
+                  std::nullopt));
+  const FilterExpression filter = MakeComparison("seller", kEq, seller);
+  EXPECT_GE(CountSteps([&] {
+              EXPECT_EQ(CountRows(filter).value().row_count, kMatchCount);
+            }),
+            10);
+}
+
 TEST_F(CostlyFilterTest, ScanReturnsAllMatchesWhereverTheyAreAmongTheIds) {
   UpsertRows(kRowCount, /*element_count=*/0);
   MoveRowsIntoSegments();
