@@ -1,0 +1,14 @@
+# What the fixes of 0.5.0 cost the main job
+
+`scripts/benchmark --dataset embedding --rows 3000000 --mix uniform --duration 20`, on an idle 32-core EPYC. The builds alternated, and each cell lists three runs in order. No answer was wrong.
+
+| Figure | 0.4.0 (`299724b8`) | `62f2c7f2` |
+|---|---|---|
+| Sustained queries/s per core | 206, 280, 221 | 231, 231, 285 |
+| p99 at that rate, ms | 68, 78, 58 | 62, 73, 61 |
+| Server CPU time per query, µs | 2,749, 2,634, 2,629 | 2,569, 2,742, 2,340 |
+| Recall of the truth queries | 0.9662, 0.9661, 0.9663 | 0.9663, 0.9661, 0.9657 |
+| Recall in the benchmark's last line | 0.965, 0.966, 0.966 | 0.961, 0.964, 0.963 |
+| Recall of 200 wide searches against exact ones | 0.9961, 0.9973, 0.9975 | 0.9925, 0.9959, 0.9951 |
+
+The rates do not differ beyond their spread. The last two recalls are lower in all three runs, and the cause was not investigated. The job has no filter and no update; the entries of those fixes have their own costs.
