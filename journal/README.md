@@ -11,6 +11,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Scan margins in the effort levels](scan-margins.md): how wide the codes' bounds are at each effort level.
 - [Segment format 3](segment-format-3.md): float16 rows, duplicates and the vector index.
 - [Reading rows that are outside the page cache](disk-reads.md): a spare thread runs while a query waits for rows.
+- [Loading searched rows into the page cache](page-cache-loader.md): huge pages in free memory, instead of a disk read per row.
 - [Locking the float32 rows in memory](locked-rows.md): why the kernel evicted rows that fit into memory.
 - [Unreadable pages of a mapped segment](unreadable-pages.md): surviving SIGBUS in a mapped file.
 - [Checksums of files that end in a checksum](file-checksums.md): why a trailing CRC is rotated.

@@ -38,6 +38,11 @@ class MappedFile {
   // This takes a system call.
   virtual bool IsCached(std::string_view bytes) const = 0;
 
+  // Notes that `bytes`, the same part of GetBytes in each call, are being read
+  // at random. They are then loaded in the background while memory is free; see
+  // PageCacheLoader. Cheap enough for each query.
+  virtual void KeepCached(std::string_view bytes) const = 0;
+
   // Reads `bytes`, a part of GetBytes, and keeps them in memory as long as this
   // object exists. Fails beyond RLIMIT_MEMLOCK.
   virtual absl::Status Lock(std::string_view bytes) const = 0;

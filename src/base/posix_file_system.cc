@@ -5,15 +5,16 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <chrono>
 #include <utility>
 #include <vector>
 
 #include "absl/cleanup/cleanup.h"
-#include "absl/container/inlined_vector.h"
 #include "base/file_system.h"
 #include "base/mapping_guard.h"
+#include "base/page_cache_loader.h"
 
 namespace sivf {
 namespace {
@@ -35,19 +36,13 @@ FileVersion MakeFileVersion(const struct stat& attributes) {
 
 class PosixMappedFile final : public MappedFile {
  public:
-  PosixMappedFile(void* address, size_t byte_count)
-      : address_(address), byte_count_(byte_count) {
-    if (byte_count_ > 0) AddGuardedMapping(GetBytes());
-  }
-  ~PosixMappedFile() override {
-    if (byte_count_ == 0) return;
-    RemoveGuardedMapping(GetBytes());
-    munmap(address_, byte_count_);
+  PosixMappedFile(Path path, uint64_t inode_number, std::string_view bytes)
+      : mapping_(new FileMapping{std::move(path), inode_number, bytes},
+                 DeleteMapping) {
+    if (!bytes.empty()) AddGuardedMapping(bytes);
   }
 
-  std::string_view GetBytes() const override {
-    return {static_cast<const char*>(address_), byte_count_};
-  }
+  std::string_view GetBytes() const override { return mapping_->bytes; }
 
   void Prefetch(std::string_view bytes) const override {
     // Linux limits each call to the readahead window, which defaults to this.
@@ -56,37 +51,50 @@ class PosixMappedFile final : public MappedFile {
     const size_t end = begin + bytes.size();
     for (size_t offset = begin - (begin % getpagesize()); offset < end;
          offset += kWindowBytes) {
-      madvise(static_cast<char*>(address_) + offset,
-              std::min(kWindowBytes, end - offset), MADV_WILLNEED);
+      AdviseBytes(
+          GetBytes().substr(offset, std::min(kWindowBytes, end - offset)),
+          MADV_WILLNEED);
     }
   }
 
   bool IsCached(std::string_view bytes) const override {
-    const size_t page_size = getpagesize();
-    const size_t begin = bytes.data() - GetBytes().data();
-    const size_t offset = begin - (begin % page_size);
-    const size_t byte_count = begin + bytes.size() - offset;
-    absl::InlinedVector<unsigned char, 8> states((byte_count + page_size - 1) /
-                                                 page_size);
-    return mincore(static_cast<char*>(address_) + offset, byte_count,
-                   states.data()) == 0 &&
-           std::ranges::all_of(
-               states, [](unsigned char state) { return (state & 1) != 0; });
+    return IsInPageCache(bytes);
+  }
+
+  void KeepCached(std::string_view bytes) const override {
+    if (mapping_->is_used || bytes.size() < PageCacheLoader::kExtentByteCount) {
+      return;
+    }
+    mapping_->is_used = true;
+    if (is_added_to_loader_.exchange(true)) return;
+    PageCacheLoader::GetInstance().AddRange(mapping_, bytes);
   }
 
   absl::Status Lock(std::string_view bytes) const override {
     // Where the file system supports them, uncached parts become huge pages.
-    madvise(address_, byte_count_, MADV_HUGEPAGE);
+    AdviseBytes(GetBytes(), MADV_HUGEPAGE);
     if (mlock(bytes.data(), bytes.size()) == 0) return absl::OkStatus();
     absl::Status error = MakeErrnoError("lock", "a mapped file");
     // Otherwise reading one evicted row would read a whole huge page.
-    madvise(address_, byte_count_, MADV_NOHUGEPAGE);
+    AdviseBytes(GetBytes(), MADV_NOHUGEPAGE);
     return error;
   }
 
  private:
-  void* const address_;
-  const size_t byte_count_;
+  static void AdviseBytes(std::string_view bytes, int advice) {
+    madvise(const_cast<char*>(bytes.data()), bytes.size(), advice);
+  }
+
+  static void DeleteMapping(FileMapping* mapping) {
+    if (const std::string_view bytes = mapping->bytes; !bytes.empty()) {
+      RemoveGuardedMapping(bytes);
+      munmap(const_cast<char*>(bytes.data()), bytes.size());
+    }
+    delete mapping;
+  }
+
+  const std::shared_ptr<FileMapping> mapping_;
+  mutable std::atomic<bool> is_added_to_loader_ = false;
 };
 
 class PosixFile final : public File {
@@ -150,13 +158,18 @@ class PosixFile final : public File {
   }
 
   absl::StatusOr<std::unique_ptr<MappedFile>> Map() const override {
-    SIVF_ASSIGN_OR_RETURN(const uint64_t byte_count, GetByteCount());
-    if (byte_count == 0) return std::make_unique<PosixMappedFile>(nullptr, 0);
-    void* address =
-        mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, descriptor_, 0);
-    if (address == MAP_FAILED) return MakeErrnoError("map", path_);
-    madvise(address, byte_count, MADV_RANDOM);
-    return std::make_unique<PosixMappedFile>(address, byte_count);
+    SIVF_ASSIGN_OR_RETURN(const FileVersion version, GetVersion());
+    const size_t byte_count = version.byte_count;
+    void* address = nullptr;
+    if (byte_count > 0) {
+      address =
+          mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, descriptor_, 0);
+      if (address == MAP_FAILED) return MakeErrnoError("map", path_);
+      madvise(address, byte_count, MADV_RANDOM);
+    }
+    return std::make_unique<PosixMappedFile>(
+        path_, version.inode_number,
+        std::string_view(static_cast<char*>(address), byte_count));
   }
 
  private:

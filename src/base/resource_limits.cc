@@ -26,6 +26,23 @@ std::vector<uint64_t> ReadPositiveNumbers(const Path& path) {
   return numbers;
 }
 
+// Returns the lowest number in the files `names`, or kUnlimited.
+uint64_t ReadLowestNumber(const Path& directory,
+                          std::initializer_list<const char*> names) {
+  uint64_t lowest = CgroupLimits::kUnlimited;
+  for (const char* name : names) {
+    for (const uint64_t number : ReadPositiveNumbers(directory / name)) {
+      lowest = std::min(lowest, number);
+    }
+  }
+  return lowest;
+}
+
+uint64_t ReadMemoryLimit(const Path& directory) {
+  return ReadLowestNumber(
+      directory, {"memory.max", "memory.high", "memory.limit_in_bytes"});
+}
+
 // Lowers `limits` to those of the cgroup at `directory`.
 void ApplyCgroup(const Path& directory, CgroupLimits& limits) {
   std::vector<uint64_t> quota_and_period;
@@ -39,18 +56,13 @@ void ApplyCgroup(const Path& directory, CgroupLimits& limits) {
         std::min(limits.core_count,
                  ((quota_and_period[0] - 1) / quota_and_period[1]) + 1);
   }
-  for (const char* name :
-       {"memory.max", "memory.high", "memory.limit_in_bytes"}) {
-    for (const uint64_t byte_count : ReadPositiveNumbers(directory / name)) {
-      limits.memory_bytes = std::min(limits.memory_bytes, byte_count);
-    }
-  }
+  limits.memory_bytes =
+      std::min(limits.memory_bytes, ReadMemoryLimit(directory));
 }
 
-}  // namespace
-
-CgroupLimits ReadCgroupLimits(const Path& root) {
-  CgroupLimits limits;
+// Returns the directories of this process's cgroups and their ancestors.
+std::vector<Path> ListCgroups(const Path& root) {
+  std::vector<Path> directories;
   std::ifstream memberships(root / "proc/self/cgroup");
   // A line is "hierarchy:controllers:path", without controllers in version 2.
   for (std::string line; std::getline(memberships, line);) {
@@ -60,12 +72,21 @@ CgroupLimits ReadCgroupLimits(const Path& root) {
          absl::StrSplit(fields.at(1), ',')) {
       // A container may see only its own cgroup, at the mount point.
       Path directory = root / "sys/fs/cgroup" / std::string(controller);
-      ApplyCgroup(directory, limits);
+      directories.push_back(directory);
       for (const Path& component : Path(fields.at(2)).relative_path()) {
-        ApplyCgroup(directory /= component, limits);
+        directories.push_back(directory /= component);
       }
     }
   }
+  return directories;
+}
+
+}  // namespace
+
+CgroupLimits ReadCgroupLimits(const Path& root) {
+  CgroupLimits limits;
+  for (const Path& directory : ListCgroups(root))
+    ApplyCgroup(directory, limits);
   return limits;
 }
 
@@ -82,6 +103,18 @@ size_t GetAvailableCoreCount() {
 uint64_t GetAvailableMemoryBytes() {
   return std::min<uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE),
                             ReadCgroupLimits().memory_bytes);
+}
+
+uint64_t GetFreeMemoryBytes(const Path& root) {
+  uint64_t free_bytes = sysconf(_SC_AVPHYS_PAGES) * sysconf(_SC_PAGESIZE);
+  for (const Path& directory : ListCgroups(root)) {
+    const uint64_t limit = ReadMemoryLimit(directory);
+    if (limit == CgroupLimits::kUnlimited) continue;
+    const uint64_t used_bytes = ReadLowestNumber(
+        directory, {"memory.current", "memory.usage_in_bytes"});
+    free_bytes = std::min(free_bytes, limit - std::min(limit, used_bytes));
+  }
+  return free_bytes;
 }
 
 uint64_t GetDescriptorLimit() {

@@ -28,6 +28,11 @@ size_t GetAvailableCoreCount();
 // Returns the machine's memory, or the cgroup's limit if that is lower.
 uint64_t GetAvailableMemoryBytes();
 
+// Returns the memory that holds nothing, not even the page cache: that of the
+// machine, or the lowest that a cgroup has left. See ReadCgroupLimits for
+// `root`.
+uint64_t GetFreeMemoryBytes(const Path& root = "/");
+
 // Returns the soft limit on open file descriptors.
 uint64_t GetDescriptorLimit();
 

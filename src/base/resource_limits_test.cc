@@ -24,9 +24,9 @@ using testing::FieldsAre;
 constexpr uint64_t kUnlimited = CgroupLimits::kUnlimited;
 
 // `files` has paths below /sys/fs/cgroup.
-CgroupLimits ReadMockLimits(const std::string& memberships,
-                            const std::map<Path, std::string>& files) {
-  const TemporaryDirectory root;
+void WriteMockCgroups(const TemporaryDirectory& root,
+                      const std::string& memberships,
+                      const std::map<Path, std::string>& files) {
   const auto write_file = [&](const Path& path, const std::string& text) {
     std::filesystem::create_directories((root.GetPath() / path).parent_path());
     std::ofstream(root.GetPath() / path) << text << '\n';
@@ -35,6 +35,12 @@ CgroupLimits ReadMockLimits(const std::string& memberships,
   for (const auto& [path, text] : files) {
     write_file("sys/fs/cgroup" / path, text);
   }
+}
+
+CgroupLimits ReadMockLimits(const std::string& memberships,
+                            const std::map<Path, std::string>& files) {
+  const TemporaryDirectory root;
+  WriteMockCgroups(root, memberships, files);
   return ReadCgroupLimits(root.GetPath());
 }
 
@@ -69,6 +75,18 @@ TEST(CgroupLimitsTest, IsUnlimitedWithoutAQuotaOrCgroups) {
               FieldsAre(kUnlimited, kUnlimited));
   EXPECT_THAT(ReadCgroupLimits(TemporaryDirectory().GetPath()),
               FieldsAre(kUnlimited, kUnlimited));
+}
+
+TEST(ResourceLimitsTest, FreeMemoryIsTheLowestThatACgroupHasLeft) {
+  const TemporaryDirectory root;
+  WriteMockCgroups(root, "0::/a/b",
+                   {{"a/memory.max", "9000"},
+                    {"a/memory.current", "8500"},
+                    {"a/b/memory.max", "7000"},
+                    {"a/b/memory.current", "1000"}});
+  EXPECT_EQ(GetFreeMemoryBytes(root.GetPath()), 500);
+  WriteMockCgroups(root, "0::/a/b", {{"a/b/memory.high", "900"}});
+  EXPECT_EQ(GetFreeMemoryBytes(root.GetPath()), 0);
 }
 
 TEST(ResourceLimitsTest, CountsCoresOnAKernelWith2048PossibleCpus) {

@@ -50,6 +50,7 @@ class MemoryMappedFile final : public MappedFile {
   }
   void Prefetch(std::string_view /*bytes*/) const override {}
   bool IsCached(std::string_view /*bytes*/) const override { return true; }
+  void KeepCached(std::string_view /*bytes*/) const override {}
   absl::Status Lock(std::string_view /*bytes*/) const override {
     return absl::OkStatus();
   }

@@ -99,6 +99,11 @@ class Segment {
     return mapping_->IsCached(GetRecords(position, position + 1));
   }
 
+  // See MappedFile::KeepCached.
+  void KeepRowsCached() const {
+    mapping_->KeepCached(GetRecords(0, GetRowCount()));
+  }
+
   // Reads all rows and keeps them in memory. See MappedFile::Lock.
   absl::Status LockRows() const {
     return mapping_->Lock(GetRecords(0, GetRowCount()));

@@ -13,6 +13,7 @@ void ScannedSegments::Reset(std::span<const Segment* const> segments,
 }
 
 void ScannedSegments::SelectSegment(uint32_t index) {
+  segments_[index]->KeepRowsCached();
   const ListDirectory& directory = segments_[index]->GetDirectory();
   selection_.push_back(
       {.list_begin = directory.GetFirstListId(),
