@@ -6,7 +6,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <ctime>
 #include <system_error>
 #include <utility>
 
@@ -18,10 +17,6 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 thread_local ThreadPool* current_pool = nullptr;
-
-// So that priority closures cannot starve the others, at most this many start
-// in a row while another waits.
-constexpr size_t kMaxOvertakeCount = 4;
 
 // Of YieldCore.
 constexpr auto kMinYieldInterval = std::chrono::milliseconds(1);
@@ -49,30 +44,24 @@ void LowerThreadPriority(int niceness) {
 
 }  // namespace
 
-ThreadPool::BlockingScope::BlockingScope() {
-  if (current_pool == nullptr) return;
-  ThreadPool& pool = *current_pool;
-  const std::lock_guard lock(pool.mutex_);
-  --pool.running_count_;
-  ++pool.blocked_count_;
-  if (!pool.is_stopping_ &&
-      pool.threads_.size() < std::min(pool.thread_count_ + pool.blocked_count_,
-                                      pool.thread_count_ * kMaxThreadFactor)) {
+void ThreadPool::BeginBlocking() {
+  --running_count_;
+  ++blocked_count_;
+  if (!is_stopping_ &&
+      threads_.size() < std::min(thread_count_ + blocked_count_,
+                                 thread_count_ * kMaxThreadFactor)) {
     try {
-      pool.StartThread();
+      StartThread();
     } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch)
       // At the limit of processes, only throughput is lost.
     }
   }
-  if (!pool.IsEmpty()) pool.queue_changed_.notify_one();
+  if (!IsEmpty()) queue_changed_.notify_one();
 }
 
-ThreadPool::BlockingScope::~BlockingScope() {
-  if (current_pool == nullptr) return;
-  // The concurrency may now be exceeded until a closure returns.
-  const std::lock_guard lock(current_pool->mutex_);
-  --current_pool->blocked_count_;
-  ++current_pool->running_count_;
+void ThreadPool::EndBlocking() {
+  --blocked_count_;
+  ++running_count_;
 }
 
 ThreadPool::ThreadPool(std::string name, size_t thread_count, int niceness,
@@ -90,6 +79,7 @@ void ThreadPool::StartThread() {
     pthread_setname_np(pthread_self(), name_.c_str());
     if (niceness_ != 0) LowerThreadPriority(niceness_);
     current_pool = this;
+    AdoptThread();
     RunClosures();
   });
 }
@@ -101,13 +91,6 @@ ThreadPool::~ThreadPool() {
   }
   queue_changed_.notify_all();
   threads_.clear();
-}
-
-std::chrono::nanoseconds ThreadPool::GetThreadCpuTime() const {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) +
-         std::chrono::nanoseconds(time.tv_nsec);
 }
 
 bool ThreadPool::YieldCore() {
@@ -143,27 +126,9 @@ bool ThreadPool::AreCoresOccupied() const {
                                      GetRecentCoreCount() + paused_count_;
 }
 
-void ThreadPool::Submit(Closure closure) {
-  Enqueue(queue_, std::move(closure));
-}
-
-void ThreadPool::Enqueue(std::deque<Closure>& queue, Closure closure) {
-  {
-    const std::lock_guard lock(mutex_);
-    queue.push_back(std::move(closure));
-  }
+void ThreadPool::HandleSubmission(std::unique_lock<std::mutex>& lock) {
+  lock.unlock();
   queue_changed_.notify_one();
-}
-
-Closure ThreadPool::TakeClosure() {
-  const bool overtakes = !priority_queue_.empty() && !queue_.empty() &&
-                         overtake_count_ < kMaxOvertakeCount;
-  overtake_count_ = overtakes ? overtake_count_ + 1 : 0;
-  std::deque<Closure>& queue =
-      overtakes || queue_.empty() ? priority_queue_ : queue_;
-  Closure closure = std::move(queue.front());
-  queue.pop_front();
-  return closure;
 }
 
 void ThreadPool::RunClosures() {

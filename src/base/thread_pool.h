@@ -2,33 +2,18 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <deque>
 #include <mutex>
 #include <string>
 #include <thread>
 #include <vector>
 
-#include "base/executor.h"
+#include "base/queue_executor.h"
 
 namespace sivf {
 
-// Executor with a fixed concurrency and two FIFO queues, one of which has
-// priority. Callers bound the queues by admission control.
-class ThreadPool final : public Executor {
+// Executor with a fixed concurrency and threads of its own.
+class ThreadPool final : public QueueExecutor {
  public:
-  // While it exists, the calling thread waits for the disk, and its pool, if it
-  // has one, may start another closure on a spare thread. Must not be nested.
-  class BlockingScope {
-   public:
-    BlockingScope();
-    BlockingScope(const BlockingScope&) = delete;
-    BlockingScope& operator=(const BlockingScope&) = delete;
-    ~BlockingScope();
-  };
-
-  // Bounds the threads, including the spare ones, per unit of concurrency.
-  static constexpr size_t kMaxThreadFactor = 4;
-
   // YieldCore pauses for at most this multiple of the CPU time that the thread
   // has used since its previous opportunity to pause, so no closure starves.
   static constexpr int kMaxPauseFactor = 8;
@@ -50,32 +35,13 @@ class ThreadPool final : public Executor {
   // has another to itself. See journal/background-scheduling.md.
   static bool YieldCore();
 
-  void Submit(Closure closure) override;
-  Executor& GetPriorityExecutor() override { return priority_executor_; }
   size_t GetConcurrency() const override { return thread_count_; }
-  std::chrono::nanoseconds GetThreadCpuTime() const override;
 
  private:
-  class PriorityExecutor final : public Executor {
-   public:
-    explicit PriorityExecutor(ThreadPool& pool) : pool_(pool) {}
-
-    void Submit(Closure closure) override {
-      pool_.Enqueue(pool_.priority_queue_, std::move(closure));
-    }
-    size_t GetConcurrency() const override { return pool_.GetConcurrency(); }
-    std::chrono::nanoseconds GetThreadCpuTime() const override {
-      return pool_.GetThreadCpuTime();
-    }
-
-   private:
-    ThreadPool& pool_;
-  };
-
-  void Enqueue(std::deque<Closure>& queue, Closure closure);
+  void HandleSubmission(std::unique_lock<std::mutex>& lock) override;
   // These three require `mutex_`.
-  bool IsEmpty() const { return queue_.empty() && priority_queue_.empty(); }
-  Closure TakeClosure();
+  void BeginBlocking() override;
+  void EndBlocking() override;
   void StartThread();
   void RunClosures();
   // Requires `foreground_pool_`, and that the caller counts as paused.
@@ -85,12 +51,7 @@ class ThreadPool final : public Executor {
   const size_t thread_count_;
   const int niceness_;
   const ThreadPool* const foreground_pool_;
-  std::mutex mutex_;
   std::condition_variable queue_changed_;
-  std::deque<Closure> queue_;
-  std::deque<Closure> priority_queue_;
-  size_t overtake_count_ = 0;  // Since the last closure of `queue_` started.
-  PriorityExecutor priority_executor_{*this};
   // These count the started closures outside and inside a BlockingScope.
   // Only YieldCore reads the first without `mutex_`.
   std::atomic<size_t> running_count_ = 0;

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <cstdlib>
 #include <memory>
+#include <optional>
 #include <thread>
 #include <utility>
 
@@ -24,6 +25,7 @@
 #include "node/resource_budgets.h"
 #include "node/termination.h"
 #include "rpc/asio_event_loop.h"
+#include "rpc/loop_executor.h"
 #include "rpc/network_address.h"
 #include "rpc/tcp_transport.h"
 #include "sivf/worker.pb.h"
@@ -31,11 +33,14 @@
 namespace sivf {
 namespace {
 
+constexpr char kQueryThreadName[] = "sivf-query";
+
 // Every query passes the event loop several times, so scans yield to it.
 constexpr int kQueryNiceness = 5;
 
-// Background work gets about a tenth of a core that a scan also needs.
-constexpr int kBackgroundNiceness = 15;
+// Added to the niceness of scans, so that background work gets about a tenth of
+// a core that a scan also needs.
+constexpr int kBackgroundNicenessIncrement = 10;
 
 // On fewer query threads, a single batch of searches would pause all background
 // work. See journal/background-scheduling.md.
@@ -184,16 +189,25 @@ absl::Status RunServer(ServerOptions options) {
       return local_etcd->CheckSpareVoter();
     };
   }
-  ThreadPool query_pool("sivf-query", options.thread_count, kQueryNiceness);
+  // With one core, the loop cannot run beside a scan, and a separate query
+  // thread would only add two wake-ups to each request.
+  LoopExecutor loop_executor(loop);
+  std::optional<ThreadPool> query_pool;
+  if (options.thread_count > 1) {
+    query_pool.emplace(kQueryThreadName, options.thread_count, kQueryNiceness);
+  }
+  Executor& query_executor =
+      query_pool ? static_cast<Executor&>(*query_pool) : loop_executor;
   ThreadPool background_pool(
-      "sivf-background", options.thread_count, kBackgroundNiceness,
-      options.thread_count >= kMinYieldingThreadCount ? &query_pool : nullptr);
+      "sivf-background", options.thread_count,
+      (query_pool ? kQueryNiceness : 0) + kBackgroundNicenessIncrement,
+      options.thread_count >= kMinYieldingThreadCount ? &*query_pool : nullptr);
   ThreadPool disk_pool("sivf-disk", kDiskThreadCount);
-  const NodeContext context{node_id,      options.data_directory,
-                            loop,         *transport,
-                            *store,       file_system,
-                            query_pool,   background_pool,
-                            disk_pool,    registration.instance_id(),
+  const NodeContext context{node_id,        options.data_directory,
+                            loop,           *transport,
+                            *store,         file_system,
+                            query_executor, background_pool,
+                            disk_pool,      registration.instance_id(),
                             ExitWithError};
   HttpLimits http_limits;
   const uint64_t memory_bytes = options.memory_budget_mib == 0
@@ -228,6 +242,7 @@ absl::Status RunServer(ServerOptions options) {
       memory_bytes >> 20, http_limits.max_in_flight_bytes >> 20,
       options.node.worker.max_concurrent_builds,
       http_limits.max_connection_count);
+  if (!query_pool) loop_executor.Run(kQueryThreadName);
   while (true) loop.Run();
 }
 
