@@ -1,7 +1,8 @@
 #include "rpc/byte_stream.h"
 
+#include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <sys/ioctl.h>
-
 #include <sys/socket.h>
 
 #include <boost/asio/post.hpp>
@@ -89,6 +90,12 @@ size_t ByteStream::GetUnacknowledgedByteCount() {
   int byte_count = 0;
   if (ioctl(socket_.native_handle(), TIOCOUTQ, &byte_count) != 0) return 0;
   return static_cast<size_t>(byte_count);
+}
+
+void ByteStream::DelayAcknowledgments() {
+  const int is_quick = 0;
+  setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, &is_quick,
+             sizeof(is_quick));
 }
 
 void ByteStream::ReadEncrypted(std::span<char> target, IoCallback callback) {

@@ -53,6 +53,10 @@ class ByteStream {
   // 0 if the stream is closed.
   size_t GetUnacknowledgedByteCount();
 
+  // Makes the kernel wait for outgoing bytes to carry its acknowledgments. That
+  // lasts until it has waited in vain once, for about 40 ms.
+  void DelayAcknowledgments();
+
   // NOLINTBEGIN(readability-identifier-naming): Asio requires these names.
   using executor_type = TcpSocket::executor_type;
   executor_type get_executor() { return socket_.get_executor(); }

@@ -1,5 +1,7 @@
 #include "rpc/byte_stream.h"
 
+#include <netinet/tcp.h>
+
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
 #include <optional>
@@ -89,6 +91,23 @@ TEST_F(ByteStreamTest, OneWriteCarriesSeveralBuffersAndRecords) {
       });
   EXPECT_TRUE(ReadOnServer(3 * bytes.size()) == bytes + bytes);
   EXPECT_EQ(written_bytes, 2 * bytes.size());
+}
+
+TEST_F(ByteStreamTest, LeavesQuickAcknowledgmentModeOnRequest) {
+  TcpSocket socket = *loop_.RunTask(
+      ConnectTcp(loop_, {"127.0.0.1", acceptor_.local_endpoint().port()},
+                 MonotonicTime::max()));
+  const auto is_quick = [descriptor = socket.native_handle()] {
+    int value = 0;
+    socklen_t size = sizeof(value);
+    EXPECT_EQ(getsockopt(descriptor, IPPROTO_TCP, TCP_QUICKACK, &value, &size),
+              0);
+    return value != 0;
+  };
+  ByteStream stream(std::move(socket));
+  EXPECT_TRUE(is_quick());
+  stream.DelayAcknowledgments();
+  EXPECT_FALSE(is_quick());
 }
 
 TEST_F(ByteStreamTest, ReportsDecryptedBytesAsUnreadInput) {

@@ -19,6 +19,12 @@ constexpr size_t kMaxQueuedFrameCount = size_t{1} << 17;
 constexpr size_t kLargePayloadBytes = size_t{64} << 10;
 // Frames beyond this size stay in the queue, where they can still expire.
 constexpr size_t kMaxWriteBufferBytes = size_t{256} << 10;
+// Within this time after a write, no delayed acknowledgment has timed out.
+constexpr Duration kMinAcknowledgmentDelay = 20ms;
+// The heartbeat timers of all connections expire at this many times per
+// interval, which bounds the wake-ups. One would send all heartbeats in a
+// burst.
+constexpr int kHeartbeatPhaseCount = 8;
 
 absl::Status ConvertError(error_code error) {
   // In TLS 1.3, a client learns from a read that its certificate was refused.
@@ -143,6 +149,12 @@ void FrameConnection::WriteFrames() {
   is_write_pending_ = !write_buffer_.empty();
   if (!is_write_pending_) return;
   has_written_since_heartbeat_ = true;
+  // After a pause, the kernel would acknowledge the response in a packet of its
+  // own. See journal/loop-executor.md.
+  const MonotonicTime now = loop_.GetTime();
+  if (now >= std::exchange(last_write_time_, now) + kMinAcknowledgmentDelay) {
+    stream_.DelayAcknowledgments();
+  }
   boost::asio::async_write(
       stream_,
       std::array{boost::asio::buffer(write_buffer_),
@@ -161,8 +173,11 @@ Frame FrameConnection::PopQueuedFrame() {
 }
 
 void FrameConnection::ScheduleHeartbeat() {
+  const MonotonicTime time = loop_.GetTime() + limits_.heartbeat_interval;
+  const Duration phase_duration =
+      limits_.heartbeat_interval / kHeartbeatPhaseCount;
   heartbeat_timer_id_ = loop_.StartTimer(
-      loop_.GetTime() + limits_.heartbeat_interval,
+      time - (time.time_since_epoch() % phase_duration),
       [self = shared_from_this()] { self->HandleHeartbeatTimer(); });
 }
 

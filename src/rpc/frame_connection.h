@@ -95,6 +95,7 @@ class FrameConnection : public std::enable_shared_from_this<FrameConnection> {
   std::string large_payload_;
   bool has_started_writing_ = false;
   bool is_write_pending_ = false;
+  MonotonicTime last_write_time_;
 
   EventLoop::TimerId heartbeat_timer_id_ = 0;
   bool has_written_since_heartbeat_ = false;
