@@ -139,6 +139,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Access control and encryption](security.md): TLS and keys on five ports.
 - [Metrics and the dashboard](metrics.md): stages and reasons at low cost.
 - [Transport](transport.md): connections between nodes.
+- [One thread for the event loop and the scans](loop-executor.md): the wake-ups and packets of a request on a one-core worker.
 - [Event loop and simulation](event-loop-and-simulation.md): one code path for production and tests.
 - [Stalls of the event loop under large writes](loop-stalls.md): work that grew with the data.
 - [PID 1, cgroups, name resolution and idle connections](host-limits.md): running in a container.
