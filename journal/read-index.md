@@ -49,3 +49,18 @@ for 590 MB/s, more than their links carry, so the lag sustains itself.
 A larger fixed delay would slow every search behind a paused relay. A delay that grows with the size of any response diverges when the
 parent is paused. So only the parent's response postpones hedges, by 0.5 ms per kB. In the next such run, 48 searches were refused. That
 run also had fewer extra copies, so the two changes are not separated.
+
+## Sharing reads
+
+Each batch of searches had its own read. At 15,000 queries/s on 22 coordinators a batch has about two queries, so by arithmetic three event loops answer
+15,000 status calls per second, and an alias adds two per request. On 400 workers at 1,000 queries/s the read index had p50 5.4 and p99 26 ms.
+
+| Option | Assessment |
+|---|---|
+| Join the running read | Stale: a write may have been acknowledged after that read reached the replicas. |
+| At most one read per 5 ms | A sequential client with searches of 1 ms would take five times as long. |
+| One read at a time; later callers share the next | The rate falls by itself as the replicas slow down, but a paused replica costs two hedge delays. |
+| **The same, but the next read starts after at most 5 ms, and its index also ends the earlier one** | Chosen. A lone caller never waits. |
+
+A caller waits for at most one further round trip, which an [early search](early-search.md) overlaps with its scan. In `SharedReadIndexTest`, 4,000 calls per second
+with round trips of up to 8 ms need fewer than a tenth as many reads.

@@ -41,13 +41,53 @@ ReadIndexClient::ReadIndexClient(LogContext& context, PeerHealth& health)
     : context_(context), health_(health) {}
 
 Result<LogIndex> ReadIndexClient::GetReadIndex(MonotonicTime deadline) {
+  // The caller that runs a shared read may have an earlier deadline.
+  while (const std::shared_ptr<Read> read = next_read_) {
+    co_await read->ended.WaitUntil(deadline);
+    if (read->index.has_value() || context_.GetTime() >= deadline) {
+      co_return GetOutcome(*read);
+    }
+  }
+  co_return co_await RunSharedRead(deadline);
+}
+
+Result<LogIndex> ReadIndexClient::RunSharedRead(MonotonicTime deadline) {
+  const auto read = std::make_shared<Read>(context_.node.loop);
+  const std::shared_ptr<Read> previous = last_read_;
+  read->configuration = context_.replica.GetConfiguration();
+  if (previous != nullptr && !previous->has_ended) {
+    next_read_ = read;
+    co_await previous->ended.WaitUntil(
+        std::min(deadline, previous->start_time + kMaxSharingDelay));
+    next_read_ = nullptr;
+  }
+  last_read_ = read;
+  read->start_time = context_.GetTime();
+  co_await CollectStatuses(read, deadline);
+  read->has_ended = true;
+  read->ended.NotifyAll();
+  // A read that waits for a slow replica may use the index of any later one.
+  if (previous != nullptr && !previous->index.has_value()) {
+    previous->index = read->index;
+    previous->responded.NotifyAll();
+  }
+  co_return GetOutcome(*read);
+}
+
+absl::StatusOr<LogIndex> ReadIndexClient::GetOutcome(const Read& read) const {
+  if (read.index.has_value()) return *read.index;
+  return context_.MakeWaitError(
+      absl::StrFormat("a read index from two recovered replicas among %s",
+                      absl::StrJoin(GetMembers(read.configuration), ", ")));
+}
+
+Task<> ReadIndexClient::CollectStatuses(std::shared_ptr<Read> read,
+                                        MonotonicTime deadline) {
   Replica& replica = context_.replica;
-  const auto read = std::make_shared<Read>(Notifier(context_.node.loop),
-                                           replica.GetConfiguration());
   MonotonicTime hedge_time = context_.GetTime() + kHedgeDelay;
   Duration retry_delay = kHedgeDelay;
   bool is_hedging = false;
-  while (!context_.is_dropped) {
+  while (!context_.is_dropped && !read->index.has_value()) {
     if (replica.IsReadable() && context_.HasLease()) {
       read->statuses[context_.node.node_id] = replica.GetStatus();
     }
@@ -57,7 +97,8 @@ Result<LogIndex> ReadIndexClient::GetReadIndex(MonotonicTime deadline) {
         replica.LearnCommit(witness_);
         context_.changed.NotifyAll();
       }
-      co_return witness->position().index();
+      read->index = witness->position().index();
+      break;
     }
     const MonotonicTime now = context_.GetTime();
     if (now >= deadline) break;
@@ -73,9 +114,6 @@ Result<LogIndex> ReadIndexClient::GetReadIndex(MonotonicTime deadline) {
     CallReplicas(read, is_hedging);
     co_await read->responded.WaitUntil(std::min(deadline, hedge_time));
   }
-  co_return context_.MakeWaitError(
-      absl::StrFormat("a read index from two recovered replicas among %s",
-                      absl::StrJoin(GetMembers(read->configuration), ", ")));
 }
 
 void ReadIndexClient::CallReplicas(const std::shared_ptr<Read>& read,
