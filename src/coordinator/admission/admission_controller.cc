@@ -17,6 +17,15 @@ constexpr int kMinLateIntervalCount = 4;
 // A request is overdue at this multiple of the target latency. By default, that
 // is about half of its timeout.
 constexpr int kOverdueLatencyFactor = 8;
+// During refusals, it is also overdue above both the target and this multiple
+// of the unloaded latency.
+constexpr double kQueuedLatencyFactor = 1.5;
+
+// A falling unloaded latency averages about this many intervals.
+constexpr int kAveragedIntervalCount = 4;
+
+// After this time without a request, an overload has ended.
+constexpr Duration kMaxIdleTime = 1s;
 
 // Factors per interval.
 constexpr double kPeakThroughputDecay = 0.98;
@@ -26,7 +35,11 @@ constexpr double kMaxReduction = 0.9;
 }  // namespace
 
 bool AdmissionController::TryAdmit(CollectionId collection_id,
-                                   uint64_t byte_count) {
+                                   uint64_t byte_count, MonotonicTime now) {
+  if (requests_.GetTotal() == 0 && now - interval_start_ > kMaxIdleTime) {
+    min_limit_ = kMinLimit;
+    limit_ = std::max(limit_, min_limit_);
+  }
   const auto limit = static_cast<uint64_t>(std::ceil(limit_));
   if (!requests_.HasRoom(collection_id, 1, limit, 2 * limit) ||
       !bytes_.HasRoom(collection_id, byte_count, kMaxSearchBytes,
@@ -45,18 +58,45 @@ void AdmissionController::Release(CollectionId collection_id,
   requests_.RemoveUsage(collection_id, 1);
   bytes_.RemoveUsage(collection_id, byte_count);
   ++completed_count_;
-  if (worker_count > kMaxFewWorkerCount &&
-      latency > kOverdueLatencyFactor * target_latency_) {
+  if (worker_count > kMaxFewWorkerCount && latency > GetOverdueLatency()) {
     ++overdue_count_;
   }
+  uncapped_latency_sum_ += latency;
   // A few slow requests must not dominate the mean.
   latency_sum_ += std::min(latency, 2 * target_latency_);
   if (now - interval_start_ < kInterval) return;
+  UpdateMinLimit();
   UpdateLimit(now - std::exchange(interval_start_, now));
   completed_count_ = 0;
   overdue_count_ = 0;
   latency_sum_ = {};
-  has_refused_ = false;
+  uncapped_latency_sum_ = {};
+  had_refused_ = std::exchange(has_refused_, false);
+}
+
+Duration AdmissionController::GetOverdueLatency() const {
+  const Duration max_latency = kOverdueLatencyFactor * target_latency_;
+  if (!had_refused_) return max_latency;
+  return std::clamp(std::chrono::duration_cast<Duration>(kQueuedLatencyFactor *
+                                                         unloaded_latency_),
+                    target_latency_, max_latency);
+}
+
+void AdmissionController::UpdateMinLimit() {
+  const Duration latency =
+      uncapped_latency_sum_ / static_cast<Duration::rep>(completed_count_);
+  if (latency < unloaded_latency_) {
+    unloaded_latency_ -= (unloaded_latency_ - latency) / kAveragedIntervalCount;
+  } else if (requests_.GetTotal() < kMinOverloadLimit) {
+    unloaded_latency_ = latency;
+  }
+  // The requests that need an unavailable segment are overdue without overload,
+  // so only a majority counts. The additive increase makes the minimums of
+  // several coordinators converge.
+  min_limit_ = std::clamp<double>(2 * overdue_count_ > completed_count_
+                                      ? min_limit_ * kMaxReduction
+                                      : min_limit_ + 1,
+                                  kMinOverloadLimit, kMinLimit);
 }
 
 void AdmissionController::UpdateLimit(Duration elapsed) {
@@ -75,12 +115,6 @@ void AdmissionController::UpdateLimit(Duration elapsed) {
   } else if (correction >= 1) {
     limit_ *= has_refused_ ? std::min(correction, kMaxGrowth) : kMaxGrowth;
   }
-  // The requests that need an unavailable segment are overdue without overload,
-  // so only a majority counts.
-  min_limit_ = std::clamp<double>(2 * overdue_count_ > completed_count_
-                                      ? min_limit_ * kMaxReduction
-                                      : min_limit_ / kMaxReduction,
-                                  kMinOverloadLimit, kMinLimit);
   limit_ = std::clamp<double>(limit_, min_limit_, kMaxLimit);
 }
 

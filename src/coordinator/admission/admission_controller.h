@@ -17,7 +17,7 @@ class AdmissionController {
  public:
   // So many concurrent requests are admitted, however slow they are. Many nodes
   // together can overload the workers with that, so among many workers it falls
-  // to the second value while the latency is far above the target.
+  // to the second value while most requests are overdue.
   static constexpr size_t kMinLimit = 64;
   static constexpr size_t kMinOverloadLimit = 4;
   // The limit while latency is below the target. It absorbs bursts.
@@ -29,13 +29,17 @@ class AdmissionController {
       : target_latency_(target_latency) {}
 
   // Returns whether a request that holds `byte_count` > 0 bytes may start.
-  bool TryAdmit(CollectionId collection_id, uint64_t byte_count);
+  bool TryAdmit(CollectionId collection_id, uint64_t byte_count,
+                MonotonicTime now);
 
   // Ends an admitted request for a collection on `worker_count` workers.
   void Release(CollectionId collection_id, uint64_t byte_count,
                Duration latency, MonotonicTime now, size_t worker_count);
 
  private:
+  // Returns the latency above which a request indicates a queue at the workers.
+  Duration GetOverdueLatency() const;
+  void UpdateMinLimit();
   void UpdateLimit(Duration elapsed);
 
   const Duration target_latency_;
@@ -48,12 +52,16 @@ class AdmissionController {
   // requests complete, is not taken for a loss of capacity.
   double peak_throughput_ = 0;
   int late_interval_count_ = 0;  // Consecutive ones.
+  // An estimate of the mean latency that a lower limit would not reduce.
+  Duration unloaded_latency_{};
+  bool had_refused_ = false;  // In the last interval.
 
   // The current interval.
   MonotonicTime interval_start_;
   size_t completed_count_ = 0;
   size_t overdue_count_ = 0;  // Of those, and only among many workers.
   Duration latency_sum_{};
+  Duration uncapped_latency_sum_{};
   bool has_refused_ = false;
 };
 

@@ -36,7 +36,7 @@ class AdmissionControllerTest : public testing::Test {
         counts.max_latency = std::max(counts.max_latency, latency);
       }
       for (size_t i = 0; i < arrivals_per_millisecond; ++i) {
-        if (controller_.TryAdmit(kCollectionId, 1)) {
+        if (controller_.TryAdmit(kCollectionId, 1, now_)) {
           arrival_times_.push_back(now_);
         } else {
           ++counts.refused_count;
@@ -70,12 +70,12 @@ TEST_F(AdmissionControllerTest, LowersItsMinimumOnlyWhileManyWorkersAreLate) {
   const auto measure_limit = [&](Duration latency, size_t worker_count) {
     for (int interval = 0; interval < 100; ++interval) {
       now_ += AdmissionController::kInterval;
-      EXPECT_TRUE(controller_.TryAdmit(kCollectionId, 1));
+      EXPECT_TRUE(controller_.TryAdmit(kCollectionId, 1, now_));
       controller_.Release(kCollectionId, 1, latency, now_, worker_count);
     }
     AdmissionController copy = controller_;
     size_t limit = 0;
-    while (copy.TryAdmit(kCollectionId, 1)) ++limit;
+    while (copy.TryAdmit(kCollectionId, 1, now_)) ++limit;
     return limit;
   };
   EXPECT_EQ(measure_limit(1s, 7), AdmissionController::kMinLimit);
@@ -84,14 +84,14 @@ TEST_F(AdmissionControllerTest, LowersItsMinimumOnlyWhileManyWorkersAreLate) {
 }
 
 TEST_F(AdmissionControllerTest, AdmitsOneRequestBeyondByteLimit) {
-  EXPECT_TRUE(controller_.TryAdmit(kCollectionId, 10 * kMaxSearchBytes));
-  EXPECT_FALSE(controller_.TryAdmit(kCollectionId, 1));
+  EXPECT_TRUE(controller_.TryAdmit(kCollectionId, 10 * kMaxSearchBytes, now_));
+  EXPECT_FALSE(controller_.TryAdmit(kCollectionId, 1, now_));
 }
 
 TEST_F(AdmissionControllerTest, AdmitsEqualShareOfAnotherCollectionAtTheLimit) {
   const auto count_admitted_requests = [&](CollectionId collection_id) {
     size_t count = 0;
-    while (controller_.TryAdmit(collection_id, 1)) ++count;
+    while (controller_.TryAdmit(collection_id, 1, now_)) ++count;
     return count;
   };
   constexpr size_t kLimit = AdmissionController::kMaxLimit;

@@ -21,6 +21,8 @@ class FairQuota {
     return usage == usages_.end() || usage->second * usages_.size() < limit;
   }
 
+  uint64_t GetTotal() const { return total_; }
+
   // Both require a positive `amount`.
   void AddUsage(CollectionId collection_id, uint64_t amount) {
     total_ += amount;

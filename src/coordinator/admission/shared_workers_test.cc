@@ -78,7 +78,8 @@ class SharedWorkersTest : public testing::TestWithParam<bool> {
            kNodeCount},
           now_);
       if (!search.latest_start_time.has_value()) return;
-    } else if (!controllers_[search.node_index].TryAdmit(kCollectionId, 1)) {
+    } else if (!controllers_[search.node_index].TryAdmit(kCollectionId, 1,
+                                                         now_)) {
       return;
     }
     searches_[id] = search;

@@ -73,7 +73,8 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
   PostScheduling(queue);
   if (size_class == 0 &&
       !small_searches_.TryAdmit(collection_id,
-                                cost.byte_count + cost.attribute_byte_count)) {
+                                cost.byte_count + cost.attribute_byte_count,
+                                context_.loop.GetTime())) {
     co_return MakeOverloadError();
   }
 
