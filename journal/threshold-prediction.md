@@ -27,6 +27,8 @@ worker is a far looser threshold than the 400th of the collection. They add noth
 
 ## The model
 
+Its features, fit and margin [have since changed](threshold-features.md).
+
 Each coordinator fits the logarithm of the k-th key to those of four centroid distances, by least squares over its last 2,048 queries.
 The margin is the residual that one in 64 exceeds. Nothing is stored or sent, and a restarted node seeds its first 256 queries.
 

@@ -36,6 +36,8 @@ struct CoordinatorOptions {
   bool seeds_thresholds = true;
   // Replaces that round by a ThresholdPredictor where it is accurate.
   bool predicts_thresholds = true;
+  // Simulations lower it, so that few queries suffice to test repetitions.
+  size_t queries_per_repetition = ThresholdPredictor::kQueriesPerRepetition;
   // A tail of at least four such parts is scanned by several nodes.
   uint64_t min_tail_part_bytes = uint64_t{64} << 20;
   // The probed lists, of about 20 bytes each, that this node's searches may

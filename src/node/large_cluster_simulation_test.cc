@@ -31,7 +31,7 @@ constexpr uint32_t kProbeCount = 8;
 constexpr uint32_t kHitCount = 10;
 constexpr size_t kQueryCount = 512;
 constexpr size_t kBatchSize = 16;
-// A coordinator predicts thresholds only after hundreds of its own queries.
+// A coordinator predicts thresholds only after dozens of its own queries.
 constexpr size_t kReaderCount = 2;
 
 // One writer's rows at every version, and the check of search results.
@@ -174,7 +174,8 @@ class LargeClusterRun {
   LargeClusterRun(uint64_t seed, SimulationCoverage& coverage)
       : node_count_(seed % 2 == 0 ? 40 : 8 + (seed % 17)),
         nodes_(seed, node_count_,
-               {.worker = {.scrub_period = 5s},
+               {.coordinator = {.queries_per_repetition = 16},
+                .worker = {.scrub_period = 5s},
                 .controller = {.repair_delay = 3s}},
                coverage) {}
 

@@ -39,7 +39,8 @@ class MaintainedCollection {
       : nodes_(
             options.seed, options.node_count,
             {.log = options.log,
-             .coordinator = {.min_tail_part_bytes = options.min_tail_part_bytes,
+             .coordinator = {.queries_per_repetition = 16,
+                             .min_tail_part_bytes = options.min_tail_part_bytes,
                              .max_extra_list_count =
                                  options.max_extra_list_count},
              .worker = options.worker,

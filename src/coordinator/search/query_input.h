@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "coordinator/search/adaptive_probing.h"
-#include "coordinator/search/threshold_predictor.h"
+#include "coordinator/search/query_position.h"
 #include "kernels/matrix.h"
 #include "routing/probe_range.h"
 #include "routing/routing_model.h"

@@ -53,11 +53,11 @@ struct PlanFixture {
 
   // Trains a predictor of the key 22.
   void AddPredictor() {
-    setup.predictor = std::make_shared<ThresholdPredictor>(Metric::kDot);
-    for (size_t i = 0; i < ThresholdPredictor::kSamplesPerFit; ++i) {
-      setup.predictor->RecordResult({{1, 2, 3, 4}}, 0, 20);
+    setup.predictor = std::make_shared<ThresholdPredictor>();
+    input.position = QueryPosition{.features = {1, 2, 3, 4}, .query_norm = 1};
+    for (size_t i = 0; i < ThresholdPredictor::kMinSampleCount; ++i) {
+      setup.predictor->RecordResult(*input.position, 0, 20);
     }
-    input.position = QueryPosition{{1, 2, 3, 4}};
   }
 
   void AddRule() {

@@ -17,24 +17,6 @@ constexpr size_t kMaxInlineListCount = 50'000;
 // The same for applying the probe rule to ranked lists.
 constexpr size_t kMaxInlineRankedListCount = 2500;
 
-// Requires lists that are roughly nearest first.
-QueryPosition LocateQuery(const RoutingModel& model,
-                          std::span<const float> vector,
-                          std::span<const ListId> list_ids) {
-  constexpr size_t kRankDivisor = 4;
-  QueryPosition position;
-  for (size_t rank = list_ids.size() - 1;
-       double& distance : position.distances) {
-    distance = ComputeDistance(model.GetMetric(), vector,
-                               model.GetCentroids().GetRow(list_ids[rank]));
-    rank /= kRankDivisor;
-  }
-  for (size_t rank = 0; ListId & list_id : position.nearest_list_ids) {
-    list_id = list_ids[rank++ % list_ids.size()];
-  }
-  return position;
-}
-
 // Calls `body` for chunks of `plans` on the executor.
 Task<absl::Status> RouteChunks(
     const SearchContext& context, MonotonicTime deadline,
@@ -72,11 +54,8 @@ void RankChunkForRule(const SearchSetup& setup,
   for (QueryPlan* plan : plans) {
     QueryInput& input = plan->GetInput();
     if (!plan->NeedsPosition() || input.position.has_value()) continue;
-    const std::span list_ids(input.rankings.rankings[0].list_ids);
     input.position =
-        LocateQuery(*setup.models.front(), input.vector,
-                    list_ids.first(std::min<size_t>(
-                        list_ids.size(), setup.initial_probe_count)));
+        LocateQuery(input.rankings.rankings.front(), setup.first_statistics);
   }
 }
 
@@ -97,8 +76,12 @@ void RankChunk(const SearchSetup& setup, std::span<QueryPlan* const> plans) {
     input.range = plan->GetRange();
     input.position.reset();
     if (!plan->NeedsPosition()) continue;
-    input.position = LocateQuery(*setup.models.front(), input.vector,
-                                 input.list_ids.front());
+    const std::span list_ids(input.list_ids.front());
+    input.position = LocateQuery(
+        CreateListRanking(*setup.models.front(), input.vector,
+                          list_ids.first(std::min(list_ids.size(),
+                                                  QueryPosition::kListCount))),
+        setup.first_statistics);
   }
 }
 

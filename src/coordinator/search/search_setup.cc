@@ -66,29 +66,36 @@ bool NeedsAllLists(const Snapshot& snapshot, const SegmentLayout& layout,
          MayHaveFewLiveRows(snapshot);
 }
 
+ListStatistics GetListStatistics(const proto::Manifest& manifest,
+                                 const SegmentLayout& layout,
+                                 const RoutingModel& model) {
+  const proto::Calibration& calibration = manifest.calibration();
+  const Fingerprint& fingerprint = model.GetFingerprint();
+  ListStatistics statistics = {model.GetMetric(), model.GetListCount(),
+                               layout.GetModelRowCounts().at(fingerprint)};
+  statistics.first_list_index = GetFirstListIndex(manifest, fingerprint);
+  statistics.long_rows = layout.FindLongRows(fingerprint);
+  if (const proto::ShardMap& shards = manifest.shard_map();
+      fingerprint == shards.fingerprint()) {
+    statistics.shard_boundaries =
+        std::span(shards.boundaries().data(), shards.boundaries_size());
+  }
+  if (fingerprint == calibration.summary_fingerprint()) {
+    statistics.encoded_summaries = calibration.list_summaries();
+  }
+  return statistics;
+}
+
 ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
                                const SearchSetup& setup, RoutingModels models) {
   const proto::Manifest& manifest = *snapshot.manifest;
-  const proto::Calibration& calibration = manifest.calibration();
   ProbeRuleSetup rule{.models = std::move(models), .goal = setup.goal.value()};
   // The levels must suffice without the further lists that this causes.
   rule.goal.may_lack_rows =
       !setup.options.is_calibration && MayHaveRemovedRows(snapshot);
   for (const auto& model : rule.models) {
-    const Fingerprint& fingerprint = model->GetFingerprint();
-    ListStatistics& statistics = rule.statistics.emplace_back() = {
-        model->GetMetric(), model->GetListCount(),
-        setup.layout.GetModelRowCounts().at(fingerprint)};
-    statistics.first_list_index = GetFirstListIndex(manifest, fingerprint);
-    statistics.long_rows = setup.layout.FindLongRows(fingerprint);
-    if (const proto::ShardMap& shards = manifest.shard_map();
-        fingerprint == shards.fingerprint()) {
-      statistics.shard_boundaries =
-          std::span(shards.boundaries().data(), shards.boundaries_size());
-    }
-    if (fingerprint == calibration.summary_fingerprint()) {
-      statistics.encoded_summaries = calibration.list_summaries();
-    }
+    rule.statistics.push_back(
+        GetListStatistics(manifest, setup.layout, *model));
   }
   rule.first_depth = ChooseRankingDepth(rule.goal, setup.initial_probe_count,
                                         setup.layout.GetMaxListCount());
@@ -155,7 +162,9 @@ Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
   if (MayPredictThresholds(context, setup)) {
     setup.predictor = context.predictors.GetPredictor(
         collection_id, *setup.models.front(), setup.GetDecisiveCount(),
-        setup.initial_probe_count);
+        options.probe_count);
+    setup.first_statistics =
+        GetListStatistics(manifest, setup.layout, *setup.models.front());
   }
   co_return setup;
 }

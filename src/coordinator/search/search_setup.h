@@ -51,6 +51,7 @@ struct SearchSetup {
   bool seeds_thresholds = true;
   // Null unless the first round may use a predicted threshold.
   std::shared_ptr<ThresholdPredictor> predictor;
+  ListStatistics first_statistics;  // With `predictor`: of the first model.
   // Absent if the request has a probe count, or if there is no segment.
   std::optional<ProbeGoal> goal;
   const proto::Manifest* manifest = nullptr;  // Null if there is no segment.
