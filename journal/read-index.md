@@ -64,3 +64,7 @@ Each batch of searches had its own read. At 15,000 queries/s on 22 coordinators 
 
 A caller waits for at most one further round trip, which an [early search](early-search.md) overlaps with its scan. In `SharedReadIndexTest`, 4,000 calls per second
 with round trips of up to 8 ms need fewer than a tenth as many reads.
+
+The new timing made seed 2 of `TransactionOfTheFormerHistoryIsNotCommitted` fail, and 4 of 40 seeds in all. The test delayed only the first build. When its builder was cut off, the repeated
+build ended at once, and its commit reached the surviving leader's log, which the recovery rightly keeps. The test now delays all builds until the recovery. It passes on 40 seeds, and fails on all 40 without
+the check in `Term`.

@@ -322,12 +322,14 @@ TEST_P(RecoveryFenceTest, TransactionOfTheFormerHistoryIsNotCommitted) {
       [](const auto& manifest) { return !manifest.transactions().empty(); },
       10s));
   nodes_.RunFor(1s);
-  set_build_delay(0s);
   std::vector<size_t> lost = replicas_;
   std::erase(lost, controller);
   lost.resize(2);
   CutOff(lost);
   ASSERT_OK(Recover(controller));
+  // The task of a builder that was cut off is repeated. If it ended before the
+  // recovery, its commit could be among the entries that the recovery keeps.
+  set_build_delay(0s);
   nodes_.HealPartitions();
   ASSERT_TRUE(collection_.WaitForManifest(
       [](const auto& manifest) { return !manifest.segments().empty(); }, 5min));
