@@ -72,6 +72,27 @@ EffortLevels GetEffortLevels(const proto::Manifest& manifest) {
   return levels;
 }
 
+std::optional<ListPruning> DecodePruning(float list_margin,
+                                         float cutoff_increase) {
+  const bool is_valid = list_margin >= 1 &&
+                        list_margin <= kWidestPruning.list_margin &&
+                        cutoff_increase >= 0;
+  if (!is_valid) return std::nullopt;
+  return ListPruning{list_margin, cutoff_increase};
+}
+
+std::optional<ListPruning> GetPruning(const proto::Calibration& calibration) {
+  return DecodePruning(calibration.list_margin(),
+                       calibration.cutoff_increase());
+}
+
+void SetPruning(const std::optional<ListPruning>& pruning,
+                proto::Calibration& calibration) {
+  const ListPruning values = pruning.value_or(ListPruning{.list_margin = 0});
+  calibration.set_list_margin(values.list_margin);
+  calibration.set_cutoff_increase(values.cutoff_increase);
+}
+
 void EncodeLongRows(const LongRowSummary& summary,
                     proto::SegmentInfo& segment) {
   for (const LongRow& row : summary.rows) {

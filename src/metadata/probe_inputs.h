@@ -2,7 +2,10 @@
 
 #pragma once
 
+#include <optional>
+
 #include "probing/effort.h"
+#include "probing/list_pruning.h"
 #include "probing/long_rows.h"
 #include "sivf/manifest.pb.h"
 
@@ -10,6 +13,16 @@ namespace sivf {
 
 // The result refers to `manifest`.
 EffortLevels GetEffortLevels(const proto::Manifest& manifest);
+
+// Returns nullopt for the margin 0 of an unmeasured pruning, and for any value
+// that no calibration selects.
+std::optional<ListPruning> DecodePruning(float list_margin,
+                                         float cutoff_increase);
+
+std::optional<ListPruning> GetPruning(const proto::Calibration& calibration);
+
+void SetPruning(const std::optional<ListPruning>& pruning,
+                proto::Calibration& calibration);
 
 void EncodeLongRows(const LongRowSummary& summary, proto::SegmentInfo& segment);
 

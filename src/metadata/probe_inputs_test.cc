@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <limits>
 
 namespace sivf {
 namespace {
@@ -19,6 +20,16 @@ TEST(ProbeInputsTest, LevelExceedsEveryMarginOfAnEarlierRelease) {
   EXPECT_EQ(get_level(), 44);
   manifest.mutable_calibration()->add_replayed_margins(14);
   EXPECT_EQ(get_level(), kAllListsLevel);
+}
+
+TEST(ProbeInputsTest, IgnoresAPruningThatNoCalibrationSelects) {
+  constexpr float kNan = std::numeric_limits<float>::quiet_NaN();
+  EXPECT_EQ(DecodePruning(1, 0), ListPruning{});
+  EXPECT_EQ(DecodePruning(2, kWidestPruning.cutoff_increase), kWidestPruning);
+  for (const auto [list_margin, cutoff_increase] :
+       {ListPruning{0, 0}, {3, 0}, {kNan, 0}, {1, -2}, {1, kNan}}) {
+    EXPECT_EQ(DecodePruning(list_margin, cutoff_increase), std::nullopt);
+  }
 }
 
 TEST(ProbeInputsTest, HigherTargetRaisesTheLevelsUntilItIsCalibrated) {

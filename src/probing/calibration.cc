@@ -90,6 +90,18 @@ void CalibrationTrials::Append(const CalibrationTrials& other) {
     std::ranges::copy(other.further_views[bucket],
                       std::back_inserter(further_views[bucket]));
   }
+  std::ranges::copy(other.pruning_losses, std::back_inserter(pruning_losses));
+}
+
+std::vector<double> CalibrationTrials::ComputeMeanLosses() const {
+  std::vector<double> means;
+  for (const std::vector<double>& losses : pruning_losses) {
+    means.resize(losses.size());
+    for (size_t i = 0; i < losses.size(); ++i) {
+      means[i] += losses[i] / static_cast<double>(pruning_losses.size());
+    }
+  }
+  return means;
 }
 
 bool NeedsMostLists(const CalibrationTrials& trials, double target_recall) {

@@ -6,12 +6,14 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/types.h"
 #include "kernels/matrix.h"
 #include "probing/level_trials.h"
+#include "probing/list_pruning.h"
 
 namespace sivf {
 
@@ -44,7 +46,10 @@ std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows);
 struct CalibrationBatch {
   RowBatch queries;    // Has IDs only if they are stored rows.
   uint32_t max_k = 0;  // Replaces the first of kBucketKs that exceeds it.
-  uint32_t typical_probe_count = 0;  // 0 if no batch has measured it yet.
+  uint32_t typical_probe_count = 0;    // 0 if no batch has measured it yet.
+  std::optional<ListPruning> pruning;  // That of the trials of the levels.
+  // Unless empty, the batch measures only the losses of these settings.
+  std::vector<ListPruning> compared_prunings;
 };
 
 // By bucket, the trials of its greatest k.
@@ -55,10 +60,16 @@ struct CalibrationTrials {
     return unseen_items[FindBucket(kTypicalK)];
   }
 
+  // Returns the means of `pruning_losses`, or none without a query.
+  std::vector<double> ComputeMeanLosses() const;
+
   // A stored row stands for an unseen item if its near duplicates are held out,
   // and otherwise for a further view of a stored item.
   std::array<std::vector<LevelTrial>, kBucketKs.size()> unseen_items;
   std::array<std::vector<LevelTrial>, kBucketKs.size()> further_views;
+
+  // Per query, the loss of each of CalibrationBatch::compared_prunings.
+  std::vector<std::vector<double>> pruning_losses;
 };
 
 // Returns whether the central queries of `trials` need so many lists that a

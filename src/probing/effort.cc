@@ -33,9 +33,9 @@ constexpr ScanMargins kUnmeasuredMargins = {1, kMaxMargins.row,
 constexpr uint64_t kMaxWideMarginRowCount = 50'000;
 constexpr ScanMargins kWideMargins = {2, 1.5, 1.5};
 
-// Among 300M rows, the default bounds of lists lose over 3% of the hits. There,
-// a further list costs a message to another worker, and a wider scan little.
-// See journal/400-workers.md.
+// Among 300M rows, the default bounds of lists lose over 3% of the hits. These
+// margins are for the searches that have no measured ListPruning. See
+// journal/400-workers.md.
 constexpr uint64_t kMinDenseRowCount = 32'000'000;
 constexpr ScanMargins kDenseMargins = {2, 1, 1};
 
@@ -166,6 +166,14 @@ ScanMargins GetReferenceMargins(QueryType type, uint64_t row_count) {
   return SelectWiderMargins(
       {.list = kListFactor * GetSafeMargins(type, row_count).list},
       kUnmeasuredMargins);
+}
+
+ScanMargins GetCalibrationReferenceMargins(float list_margin) {
+  // This lowers the loss over tenfold. A margin of 2 would scan most rows of
+  // even the farthest lists.
+  constexpr float kListFactor = 1.25F;
+  return SelectWiderMargins({.list = kListFactor * list_margin},
+                            kUnmeasuredMargins);
 }
 
 size_t FindBucket(double k) {

@@ -80,6 +80,10 @@ ScanMargins GetExplicitMargins(QueryType type, uint64_t row_count, uint32_t k);
 // Returns those of the search of all lists with which the levels are compared.
 ScanMargins GetReferenceMargins(QueryType type, uint64_t row_count);
 
+// Returns those of that search for the stored rows of a calibration, which has
+// measured that they need `list_margin`.
+ScanMargins GetCalibrationReferenceMargins(float list_margin);
+
 // The options by which a request selects among the nearest rows, in the order
 // of their bits in SearchClass::selection_mask.
 inline constexpr std::array<std::string_view, 4> kSelectionOptionNames = {

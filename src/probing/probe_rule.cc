@@ -51,7 +51,9 @@ constexpr uint32_t kFilteredKFactor = 4;
 
 // If this share of the hits lies in a few of the needed lists, the hits
 // are usually all there, as for a copy of a stored row. The first round then
-// scans only a multiple of those few.
+// scans only a multiple of those few. For a greater k, over nine in ten of
+// these searches needed a further round.
+constexpr uint32_t kMaxCoreK = 25;
 constexpr double kCoreShare = 0.85;
 constexpr size_t kMaxCoreCount = 4;
 constexpr size_t kMinCoreFactor = 6;
@@ -512,7 +514,7 @@ class ProbeRule {
     }
     if (!IsFirstRound()) {
       count = std::min(count, scanned_list_count_ * (kMaxGrowthFactor - 1));
-    } else if (core_count <= kMaxCoreCount &&
+    } else if (goal_.k <= kMaxCoreK && core_count <= kMaxCoreCount &&
                count > kMinCoreFactor * core_count) {
       count = kCoreMultiple * core_count;
     }
@@ -560,24 +562,32 @@ class ProbeRule {
   size_t list_limit_ = SIZE_MAX;
 };
 
+// Returns the least margins of a search that may not have narrow ones. A
+// measured pruning replaces the assumptions about the collection's size.
+ScanMargins GetMinWideMargins(const ProbeGoal& goal, QueryType type) {
+  return goal.pruning.has_value() && type != QueryType::kCentral
+             ? ScanMargins{}
+             : GetSafeMargins(type, goal.calibrated_row_count);
+}
+
 }  // namespace
 
 bool ProbeGoal::AllowsNarrowMargins(QueryType type) const {
   // Filters of one class differ too much for the mean of their audits. Under
   // kDot, a few long rows can be most hits, and a sample misses them.
-  return GetSafeMargins(type, calibrated_row_count) == ScanMargins{} &&
-         !has_filter && metric != Metric::kDot &&
+  return GetMinWideMargins(*this, type) == ScanMargins{} && !has_filter &&
+         metric != Metric::kDot &&
          (levels.trial_level.has_value() || levels.IsAudited(GetClass(type)) ||
           (type == QueryType::kOrdinary &&
            calibrated_row_count >= kMinUnauditedNarrowRowCount));
 }
 
 ScanMargins ProbeGoal::GetMargins(QueryType type) const {
-  const ScanMargins margins = GetEffort(GetLevel(type)).margins;
+  ScanMargins margins = GetEffort(GetLevel(type)).margins;
+  margins.list *= pruning.value_or(ListPruning{}).list_margin;
   return AllowsNarrowMargins(type)
              ? margins
-             : SelectWiderMargins(margins,
-                                  GetSafeMargins(type, calibrated_row_count));
+             : SelectWiderMargins(margins, GetMinWideMargins(*this, type));
 }
 
 double ProbeGoal::ComputeCutoff(QueryType type,
@@ -613,7 +623,7 @@ double ProbeGoal::ComputeCutoff(QueryType type,
                          std::min(kMaxMissScale, GetEffort(level).miss_scale));
   if (distance <= 0 || loss <= 0) return kNoCutoff;
   return distance *
-         (kReferenceMultiple +
+         (kReferenceMultiple + pruning.value_or(ListPruning{}).cutoff_increase +
           kMultiplePerHalving * ComputeBinaryLogarithm(
                                     kReferenceLoss / std::min(loss, kMaxLoss)));
 }

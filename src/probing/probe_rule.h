@@ -13,6 +13,7 @@
 #include "kernels/top_k.h"
 #include "probing/effort.h"
 #include "probing/hit_features.h"
+#include "probing/list_pruning.h"
 #include "probing/list_ranking.h"
 #include "probing/list_statistics.h"
 
@@ -64,6 +65,9 @@ struct ProbeGoal {
   // Present if the search is a round of a selection, whose `k` and filter may
   // differ from those of the request.
   std::optional<SearchClass> request_class;
+  // That with which `levels` were fitted. Without one, the margins of lists
+  // follow from `calibrated_row_count`.
+  std::optional<ListPruning> pruning;
 };
 
 // Returns how many of the lowest candidates the rule reads. With fewer, the

@@ -88,6 +88,21 @@ TEST(ProbeRuleTest, ScansMoreListsForAGreaterKTargetOrLevel) {
   }
 }
 
+TEST(ProbeRuleTest, ScansOnlyTheCoreListsFirstOnlyForASmallK) {
+  TestLists lists;
+  size_t shortened_count = 0;
+  for (uint64_t seed = 2; seed < 100; ++seed) {
+    lists.query = GenerateVectors(1, seed, 1);
+    const auto count_lists = [&](uint32_t k) {
+      return lists.Decide(MakeGoal(k, 22)).ranks.size();
+    };
+    // The estimates of adjacent k are nearly equal.
+    if (count_lists(26) > 2 * count_lists(25)) ++shortened_count;
+    EXPECT_LT(count_lists(27), 2 * count_lists(26)) << "seed=" << seed;
+  }
+  EXPECT_GT(shortened_count, 0);
+}
+
 TEST(ProbeRuleTest, ScansFewerShardsOnlyIfThereAreMany) {
   TestLists lists;
   const ListRanking ranking = lists.Rank(kListCount);
@@ -157,6 +172,30 @@ TEST(ProbeRuleTest, VeryLargeCollectionsHaveWiderListMargins) {
   EXPECT_EQ(goal.GetMargins(QueryType::kOrdinary).list, 1);
   goal.calibrated_row_count = 300'000'000;
   EXPECT_EQ(goal.GetMargins(QueryType::kOrdinary).list, 2);
+}
+
+TEST(ProbeRuleTest, MeasuredPruningReplacesTheMarginsOfVeryLargeCollections) {
+  const ListRanking ranking = TestLists().Rank(kListCount);
+  ProbeGoal goal = MakeGoal(50, kNeutralLevel);
+  goal.calibrated_row_count = 300'000'000;
+  const auto compute_multiple = [&] {
+    return goal.ComputeCutoff(QueryType::kOrdinary, {&ranking, 1}, 100) /
+           ranking.distances[10];
+  };
+  // Levels of an earlier release keep the margins with which they were fitted.
+  EXPECT_EQ(goal.GetMargins(QueryType::kOrdinary), (ScanMargins{2, 1, 1}));
+  EXPECT_EQ(compute_multiple(), ScanMargins{}.cutoff);
+  const ScanMargins central_margins = goal.GetMargins(QueryType::kCentral);
+
+  goal.pruning = {1.25, 0.08};
+  EXPECT_EQ(goal.GetMargins(QueryType::kOrdinary).list, 1.25);
+  EXPECT_LT(goal.GetMargins(QueryType::kOrdinary).row, 1);
+  EXPECT_NEAR(compute_multiple(), 1.268, 0.01);
+  EXPECT_EQ(goal.GetMargins(QueryType::kCentral), central_margins);
+  goal.pruning->cutoff_increase = kWidestPruning.cutoff_increase;
+  EXPECT_EQ(compute_multiple(), ScanMargins{}.cutoff);
+  goal.has_filter = true;
+  EXPECT_EQ(goal.GetMargins(QueryType::kOrdinary), (ScanMargins{1.25, 1, 1}));
 }
 
 TEST(ProbeRuleTest, ContinuesOnlyIfTheHitsAreFarAway) {

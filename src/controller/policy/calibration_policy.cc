@@ -9,6 +9,7 @@
 #include "controller/policy/compaction_policy.h"
 #include "controller/policy/shard_policy.h"
 #include "metadata/manifest.h"
+#include "metadata/probe_inputs.h"
 #include "probing/calibration.h"
 #include "probing/list_limit.h"
 
@@ -22,8 +23,9 @@ namespace {
 // cost.
 constexpr uint64_t kMaxQueryCount = 4096;
 // Each reference search reads from every worker. With 300M rows on 400 workers,
-// 4,096 queries took 12 minutes.
+// 512 queries took 76 s without a measured pruning, which makes it cheaper.
 constexpr uint64_t kMinHugeRowCount = 32'000'000;
+constexpr uint64_t kHugePrunedQueryCount = 1024;
 constexpr uint64_t kRowsPerQuery = 2500;
 
 // Leaves kMinCalibrationTrialCount trials even if a sample is a fifth smaller.
@@ -150,9 +152,12 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
   calibration.DiscardUnknownFields();
   calibration.clear_margin();
   calibration.clear_replayed_margins();
-  if (!HasCurrentLevels(manifest) || RepeatsFirstCalibration(manifest)) {
+  // The first measured pruning changes the probe count without any drift.
+  if (!HasCurrentLevels(manifest) || RepeatsFirstCalibration(manifest) ||
+      (fitted.pruning.has_value() && !GetPruning(calibration).has_value())) {
     calibration.set_first_probe_count(fitted.typical_probe_count);
   }
+  SetPruning(fitted.pruning, calibration);
   calibration.set_probe_count(fitted.typical_probe_count);
   calibration.mutable_stored_row_levels()->Assign(
       fitted.stored_row_levels.begin(), fitted.stored_row_levels.end());
@@ -188,11 +193,12 @@ bool IsNearlyExhaustive(const proto::Manifest& manifest,
 
 uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
                                      size_t worker_count) {
-  if (CountUnmarkedRows(manifest) <= kMaxCoarseCalibrationRowCount) {
-    return kCoarseQueryCount;
-  }
-  if (CountUnmarkedRows(manifest) >= kMinHugeRowCount) {
-    return kMinCalibrationQueryCount;
+  const uint64_t row_count = CountUnmarkedRows(manifest);
+  if (row_count <= kMaxCoarseCalibrationRowCount) return kCoarseQueryCount;
+  if (row_count >= kMinHugeRowCount) {
+    return MeasuresPruning(GetMetric(manifest.settings()), row_count)
+               ? kHugePrunedQueryCount
+               : kMinCalibrationQueryCount;
   }
   // The first shuffle is about to make this calibration obsolete.
   if (manifest.settings().auto_compaction() &&
@@ -200,8 +206,8 @@ uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
       NeedsShuffle(manifest, worker_count)) {
     return kMinCalibrationQueryCount;
   }
-  return std::clamp(CountUnmarkedRows(manifest) / kRowsPerQuery,
-                    kMinCalibrationQueryCount, kMaxQueryCount);
+  return std::clamp(row_count / kRowsPerQuery, kMinCalibrationQueryCount,
+                    kMaxQueryCount);
 }
 
 proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
@@ -217,6 +223,7 @@ proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
       EstimateLevels(manifest, previous.stored_row_levels(), list_count);
   *calibration.mutable_central_levels() =
       EstimateLevels(manifest, previous.central_levels(), list_count);
+  SetPruning(GetPruning(previous), calibration);
   *calibration.mutable_center() = previous.center();
   calibration.set_central_distance(previous.central_distance());
   return calibration;

@@ -4,9 +4,11 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "probing/effort.h"
+#include "probing/list_pruning.h"
 #include "sivf/manifest.pb.h"
 
 namespace sivf {
@@ -24,6 +26,7 @@ struct FittedLevels {
   std::vector<EffortLevel> stored_row_levels;
   std::vector<EffortLevel> central_levels;
   uint32_t typical_probe_count = 0;
+  std::optional<ListPruning> pruning;  // That of the trials.
 };
 
 // Returns the manifest's calibration with `fitted`, for its present rows,

@@ -2,6 +2,7 @@
 
 #include "base/test_support.h"
 #include "controller/policy/test_manifest.h"
+#include "metadata/probe_inputs.h"
 
 namespace sivf {
 namespace {
@@ -57,6 +58,23 @@ TEST(CalibrationPolicyTest, ProvisionalLevelsRiseIfTheModelGainsAListLimit) {
     EXPECT_THAT(MakeProvisionalCalibration(manifest, 4200).stored_row_levels(),
                 testing::ElementsAre(expected_level));
   }
+}
+
+TEST(CalibrationPolicyTest, FirstPruningShowsNoDriftAndOutlastsTheModel) {
+  proto::Manifest manifest = MakeTestManifest();
+  AddTestSegment(manifest, 2'000'000);
+  proto::Calibration& calibration = *manifest.mutable_calibration();
+  calibration = MakeCalibration(manifest, {{8}, {}, 50});
+  EXPECT_EQ(GetPruning(calibration), std::nullopt);
+
+  constexpr ListPruning kPruning = {1.2, 0.04};
+  for (const uint32_t probe_count : {90, 150}) {
+    manifest.set_added_row_count(manifest.added_row_count() + 1'000'000);
+    calibration = MakeCalibration(manifest, {{8}, {}, probe_count, kPruning});
+    EXPECT_EQ(calibration.first_probe_count(), 90);
+  }
+  EXPECT_EQ(GetPruning(MakeProvisionalCalibration(manifest, 16)), kPruning);
+  EXPECT_EQ(GetPruning(MakeCalibration(manifest, {{8}, {}, 50})), std::nullopt);
 }
 
 TEST(CalibrationPolicyTest, ProvisionalDotLevelsGetHeadroomOnce) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -84,14 +85,19 @@ CalibrationResult MeasureLevels(const Scope& scope,
                                 std::span<const RowBatch> means) {
   const uint64_t row_count = CountUnmarkedRows(manifest);
   const double target_recall = GetTargetRecall(manifest.settings());
+  std::optional<ListPruning> pruning;
+  if (MeasuresPruning(GetMetric(manifest.settings()), row_count)) {
+    SIVF_CO_ASSIGN_OR_RETURN(pruning, co_await MeasurePruning(scope, rows));
+  }
   SIVF_CO_ASSIGN_OR_RETURN(
       CalibrationTrials trials,
-      co_await RunTrials(scope, rows, QueryType::kOrdinary));
+      co_await RunTrials(scope, rows, QueryType::kOrdinary, pruning));
   const std::vector<LevelTrial>& typical_trials = trials.GetTypicalTrials();
   if (typical_trials.size() < kMinCalibrationTrialCount) trials = {};
   FittedLevels fitted{
       .stored_row_levels = FitBucketLevels(trials, target_recall, row_count),
-      .typical_probe_count = GetLargestModel(manifest).list_count()};
+      .typical_probe_count = GetLargestModel(manifest).list_count(),
+      .pruning = pruning};
   if (!typical_trials.empty()) {
     fitted.typical_probe_count = InterpolateProbeCount(
         typical_trials, fitted.stored_row_levels[FindBucket(kTypicalK)]);
@@ -107,7 +113,7 @@ CalibrationResult MeasureLevels(const Scope& scope,
     if (std::ranges::min(fitted.central_levels) >= kAllListsLevel) break;
     SIVF_CO_ASSIGN_OR_RETURN(
         const CalibrationTrials central_trials,
-        co_await RunTrials(scope, means[index], QueryType::kCentral));
+        co_await RunTrials(scope, means[index], QueryType::kCentral, pruning));
     std::ranges::transform(FitBucketLevels(central_trials, target_recall,
                                            row_count, QueryType::kCentral),
                            fitted.central_levels, fitted.central_levels.begin(),

@@ -8,8 +8,10 @@
 #include <tuple>
 #include <utility>
 
+#include "absl/strings/str_join.h"
 #include "base/async.h"
 #include "base/bytes.h"
+#include "base/logging.h"
 #include "controller/policy/calibration_policy.h"
 #include "controller/policy/compaction_policy.h"
 #include "controller/policy/sample_seed.h"
@@ -55,6 +57,9 @@ constexpr std::array<BatchDepth, 4> kBatchDepths = {{{16, 2, kBucketKs.back()},
 constexpr uint64_t kMinRowsPerHit = 8;
 // Central queries try many levels each.
 constexpr uint32_t kMaxCentralK = 100;
+
+// The levels are fitted afterwards, so an imprecise loss costs no recall.
+constexpr size_t kPruningBatchCount = 12;
 
 // About the part of the permitted miss that a fitted level takes.
 constexpr double kTypicalMissShare = 0.7;
@@ -155,18 +160,22 @@ Task<absl::StatusOr<RowBatch>> SampleSegmentRows(const Scope& scope,
   co_return sample;
 }
 
+size_t CountBatches(const RowBatch& queries) {
+  return (queries.GetVectors().GetRowCount() + kQueryBatchSize - 1) /
+         kQueryBatchSize;
+}
+
+// Returns `batch` with its part of `queries`, and its `max_k`.
 CalibrationBatch MakeBatch(const proto::Manifest& manifest,
                            const RowBatch& queries, QueryType type,
-                           size_t batch_index, uint32_t typical_probe_count) {
+                           size_t batch_index, CalibrationBatch batch) {
   const MatrixView vectors = queries.GetVectors();
   const size_t begin = batch_index * kQueryBatchSize;
   const size_t count = std::min(kQueryBatchSize, vectors.GetRowCount() - begin);
   const std::span values = vectors.GetRows(begin, count).values;
-  CalibrationBatch batch{
-      {queries.dimension, {}, {values.begin(), values.end()}},
-      type == QueryType::kCentral ? kMaxCentralK
-                                  : ChooseMaxK(manifest, batch_index),
-      typical_probe_count};
+  batch.queries = {queries.dimension, {}, {values.begin(), values.end()}};
+  batch.max_k = type == QueryType::kCentral ? kMaxCentralK
+                                            : ChooseMaxK(manifest, batch_index);
   if (!queries.ids.empty()) {
     const std::span ids = std::span(queries.ids).subspan(begin, count);
     batch.queries.ids.assign(ids.begin(), ids.end());
@@ -175,10 +184,11 @@ CalibrationBatch MakeBatch(const proto::Manifest& manifest,
 }
 
 // Runs `batch_count` batches from `first_index` at once, while no other
-// calibration of this controller runs any.
+// calibration of this controller runs any. They have the other fields of
+// `prototype`.
 Task<absl::StatusOr<std::vector<CalibrationTrials>>> RunTurn(
     const Scope& scope, const RowBatch& queries, QueryType type,
-    size_t first_index, size_t batch_count, uint32_t typical_probe_count) {
+    size_t first_index, size_t batch_count, const CalibrationBatch& prototype) {
   Term& term = scope.term;
   EventLoop& loop = term.GetLoop();
   const Semaphore::Permit turn =
@@ -192,7 +202,7 @@ Task<absl::StatusOr<std::vector<CalibrationTrials>>> RunTurn(
   for (size_t i = first_index; i < first_index + batch_count; ++i) {
     tasks.push_back(term.GetContext().run_trials(
         term.GetCollection(),
-        MakeBatch(*term.GetManifest(), queries, type, i, typical_probe_count)));
+        MakeBatch(*term.GetManifest(), queries, type, i, prototype)));
   }
   const MonotonicTime start_time = loop.GetTime();
   auto results = co_await CollectResults(loop, std::move(tasks));
@@ -204,7 +214,43 @@ Task<absl::StatusOr<std::vector<CalibrationTrials>>> RunTurn(
   co_return results;
 }
 
+Task<absl::StatusOr<ListPruning>> SelectPruning(const Scope& scope,
+                                                const RowBatch& rows,
+                                                PruningCandidates candidates) {
+  const size_t batch_count = std::min(CountBatches(rows), kPruningBatchCount);
+  const size_t concurrency = ChooseBatchConcurrency(scope.term);
+  const CalibrationBatch prototype{.compared_prunings = candidates.settings};
+  CalibrationTrials trials;
+  for (size_t first = 0; first < batch_count; first += concurrency) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const std::vector<CalibrationTrials> batches,
+        co_await RetryStep(scope, [&] {
+          return RunTurn(scope, rows, QueryType::kOrdinary, first,
+                         std::min(concurrency, batch_count - first), prototype);
+        }));
+    for (const CalibrationTrials& batch : batches) trials.Append(batch);
+  }
+  const std::vector<double> losses = trials.ComputeMeanLosses();
+  const ListPruning pruning = candidates.SelectCheapest(
+      losses, 1 - GetTargetRecall(scope.term.GetManifest()->settings()));
+  LogInfo(
+      "collection %s: selected the list margin %g and the cutoff increase %g; "
+      "the settings lose [%s] of the hits",
+      scope.term.GetCollection()->GetName(), pruning.list_margin,
+      pruning.cutoff_increase, absl::StrJoin(losses, ", "));
+  co_return pruning;
+}
+
 }  // namespace
+
+Task<absl::StatusOr<ListPruning>> MeasurePruning(const Scope& scope,
+                                                 const RowBatch& rows) {
+  SIVF_CO_ASSIGN_OR_RETURN(
+      const ListPruning pruning,
+      co_await SelectPruning(scope, rows, GetMarginCandidates()));
+  co_return co_await SelectPruning(scope, rows,
+                                   GetCutoffCandidates(pruning.list_margin));
+}
 
 Task<absl::StatusOr<RowBatch>> SampleStoredRows(const Scope& scope,
                                                 uint64_t row_count) {
@@ -212,12 +258,10 @@ Task<absl::StatusOr<RowBatch>> SampleStoredRows(const Scope& scope,
       scope, [&] { return SampleSegmentRows(scope, row_count); });
 }
 
-Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
-                                                  const RowBatch& queries,
-                                                  QueryType type) {
-  const size_t batch_count =
-      (queries.GetVectors().GetRowCount() + kQueryBatchSize - 1) /
-      kQueryBatchSize;
+Task<absl::StatusOr<CalibrationTrials>> RunTrials(
+    const Scope& scope, const RowBatch& queries, QueryType type,
+    std::optional<ListPruning> pruning) {
+  const size_t batch_count = CountBatches(queries);
   const size_t concurrency = ChooseBatchConcurrency(scope.term);
   const double target_recall =
       GetTargetRecall(scope.term.GetManifest()->settings());
@@ -227,13 +271,14 @@ Task<absl::StatusOr<CalibrationTrials>> RunTrials(const Scope& scope,
   // use the count that later searches will have, as far as it is known.
   uint32_t typical_probe_count = 0;
   for (size_t first = 0; first < batch_count; first += concurrency) {
-    SIVF_CO_ASSIGN_OR_RETURN(const std::vector<CalibrationTrials> batches,
-                             co_await RetryStep(scope, [&] {
-                               return RunTurn(
-                                   scope, queries, type, first,
-                                   std::min(concurrency, batch_count - first),
-                                   typical_probe_count);
-                             }));
+    const CalibrationBatch prototype{.typical_probe_count = typical_probe_count,
+                                     .pruning = pruning};
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const std::vector<CalibrationTrials> batches,
+        co_await RetryStep(scope, [&] {
+          return RunTurn(scope, queries, type, first,
+                         std::min(concurrency, batch_count - first), prototype);
+        }));
     for (const CalibrationTrials& batch : batches) trials.Append(batch);
     if (type == QueryType::kCentral && !HasFewRows(scope.term) &&
         NeedsMostLists(trials, target_recall)) {

@@ -45,22 +45,42 @@ class BatchMeasurement {
         searcher_(context, scope),
         inputs_(CreateQueryInputs(batch.queries.GetVectors())) {}
 
-  // Precedes the other calls.
+  // Compares top-50 searches for stored rows at kNeutralLevel. Their loss in
+  // the probed lists needs no search of all lists.
+  Task<absl::Status> MeasurePruningLosses(CalibrationTrials& trials) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        neighbors_,
+        co_await SearchWithPruning(kDuplicateSearchK, kWidestPruning));
+    HoldOutAllDuplicates();
+    SIVF_CO_ASSIGN_OR_RETURN(
+        neighbors_, co_await SearchWithPruning(kTypicalK, kWidestPruning));
+    trials.pruning_losses.resize(inputs_.size());
+    for (const ListPruning& pruning : batch_.compared_prunings) {
+      SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> results,
+                               co_await SearchWithPruning(kTypicalK, pruning));
+      for (size_t i = 0; i < results.size(); ++i) {
+        trials.pruning_losses[i].push_back(
+            1 -
+            ComputeSampleRecall(results[i].hits, neighbors_[i].hits, kTypicalK)
+                .value_or(1));
+      }
+    }
+    co_return absl::OkStatus();
+  }
+
+  // Precedes MeasureBucket.
   Task<absl::Status> FindNeighbors() {
-    const proto::Manifest& manifest = *scope_.snapshot.manifest;
     const std::vector<RowId>& ids = batch_.queries.ids;
     SIVF_CO_ASSIGN_OR_RETURN(
         neighbors_,
         co_await searcher_.FindNeighbors(
             inputs_,
-            MakeOptions(batch_.max_k + (ids.empty() ? 0 : kDuplicateSearchK)),
+            MakeOptions(batch_.max_k + (ids.empty() ? 0 : kDuplicateSearchK),
+                        batch_.pruning),
             {.probe_count = batch_.typical_probe_count,
              .verified_query_count =
                  1 + ((inputs_.size() - 1) / kQueriesPerVerification)}));
-    for (size_t i = 0; i < ids.size(); ++i) {
-      HoldOutDuplicates(GetMetric(manifest.settings()), ids[i],
-                        neighbors_[i].hits, inputs_[i]);
-    }
+    HoldOutAllDuplicates();
     co_return absl::OkStatus();
   }
 
@@ -100,11 +120,33 @@ class BatchMeasurement {
   }
 
  private:
-  SearchOptions MakeOptions(uint32_t k) const {
-    return {.k = k,
-            .timeout = kMaxSearchTimeout,
-            .is_calibration = true,
-            .typical_probe_count = batch_.typical_probe_count};
+  SearchOptions MakeOptions(uint32_t k,
+                            const std::optional<ListPruning>& pruning) const {
+    SearchOptions options{.k = k,
+                          .timeout = kMaxSearchTimeout,
+                          .is_calibration = true,
+                          .typical_probe_count = batch_.typical_probe_count};
+    if (pruning.has_value()) {
+      options.trial_list_margin = pruning->list_margin;
+      options.trial_cutoff_increase = pruning->cutoff_increase;
+    }
+    return options;
+  }
+
+  TrialSearcher::Results<SearchResult> SearchWithPruning(uint32_t k,
+                                                         ListPruning pruning) {
+    SearchOptions options = MakeOptions(k, pruning);
+    options.trial_level = kNeutralLevel;
+    return searcher_.SearchInputs(GetInputPointers(inputs_),
+                                  std::move(options));
+  }
+
+  void HoldOutAllDuplicates() {
+    const Metric metric = GetMetric(scope_.snapshot.manifest->settings());
+    const std::vector<RowId>& ids = batch_.queries.ids;
+    for (size_t i = 0; i < ids.size(); ++i) {
+      HoldOutDuplicates(metric, ids[i], neighbors_[i].hits, inputs_[i]);
+    }
   }
 
   // `inputs` are the queries with `indexes`.
@@ -117,8 +159,8 @@ class BatchMeasurement {
       neighbors.push_back(
           SelectNeighbors(neighbors_[indexes[i]].hits, inputs[i], k));
     }
-    return searcher_.TryLevels(inputs, std::move(neighbors), MakeOptions(k),
-                               counts_probes);
+    return searcher_.TryLevels(inputs, std::move(neighbors),
+                               MakeOptions(k, batch_.pruning), counts_probes);
   }
 
   const ReadScope& scope_;
@@ -279,8 +321,12 @@ Task<absl::StatusOr<CalibrationTrials>> RunCalibrationTrials(
     const CalibrationBatch& batch) {
   scope.snapshot.tail = {};  // Any search finds its rows.
   BatchMeasurement measurement(context, scope, batch);
-  SIVF_CO_RETURN_IF_ERROR(co_await measurement.FindNeighbors());
   CalibrationTrials trials;
+  if (!batch.compared_prunings.empty()) {
+    SIVF_CO_RETURN_IF_ERROR(co_await measurement.MeasurePruningLosses(trials));
+    co_return trials;
+  }
+  SIVF_CO_RETURN_IF_ERROR(co_await measurement.FindNeighbors());
   TaskGroup buckets(context.loop);
   const uint64_t row_count = scope.layout->GetRowCount();
   const size_t last_bucket = FindBucket(batch.max_k);

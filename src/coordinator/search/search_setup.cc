@@ -42,6 +42,10 @@ ProbeGoal CreateGoal(const proto::Manifest& manifest,
   if (options.is_calibration || goal.calibrated_row_count == 0) {
     goal.calibrated_row_count = layout.GetRowCount();
   }
+  goal.pruning = options.is_calibration
+                     ? DecodePruning(options.trial_list_margin,
+                                     options.trial_cutoff_increase)
+                     : GetPruning(manifest.calibration());
   // A calibration tries the levels that would precede any audit.
   goal.levels = options.trial_level.has_value()
                     ? EffortLevels{.trial_level = options.trial_level,
