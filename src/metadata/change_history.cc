@@ -61,6 +61,9 @@ class ChangeTable {
   std::span<const Change> GetChangesAfter(LogIndex index,
                                           size_t change_count) const {
     const std::span visible(changes_.get(), change_count);
+    // Each write asks for about all changes, and a search would miss the cache
+    // at every step.
+    if (visible.empty() || visible.front().index > index) return visible;
     return {std::ranges::upper_bound(visible, index, {}, &Change::index),
             visible.end()};
   }

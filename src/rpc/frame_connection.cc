@@ -19,8 +19,9 @@ constexpr size_t kMaxQueuedFrameCount = size_t{1} << 17;
 constexpr size_t kLargePayloadBytes = size_t{64} << 10;
 // Frames beyond this size stay in the queue, where they can still expire.
 constexpr size_t kMaxWriteBufferBytes = size_t{256} << 10;
-// Within this time after a write, no delayed acknowledgment has timed out.
-constexpr Duration kMinAcknowledgmentDelay = 20ms;
+// TCP_DELACK_MIN of Linux: this soon after a write, no delayed acknowledgment
+// has timed out.
+constexpr Duration kMinAcknowledgmentDelay = 40ms;
 // The heartbeat timers of all connections expire at this many times per
 // interval, which bounds the wake-ups. One would send all heartbeats in a
 // burst.

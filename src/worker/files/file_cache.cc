@@ -140,6 +140,25 @@ absl::StatusOr<LiveSegment> FileCache::GetLoadedSegment(
   return live;
 }
 
+absl::StatusOr<LiveSegment> FileCache::GetSnapshotSegment(
+    const Snapshot& snapshot, SegmentId segment_id) {
+  if (resolved_manifest_.lock() != snapshot.manifest) {
+    resolved_segments_.clear();
+    resolved_manifest_ = snapshot.manifest;
+  }
+  const auto resolved = resolved_segments_.find(segment_id);
+  if (resolved != resolved_segments_.end()) return resolved->second;
+  const proto::SegmentInfo* info = FindSegment(*snapshot.manifest, segment_id);
+  if (info == nullptr) {
+    return absl::InvalidArgumentError(
+        absl::StrFormat("segment %d is not in the snapshot at index %d",
+                        segment_id, snapshot.index));
+  }
+  SIVF_ASSIGN_OR_RETURN(LiveSegment live, GetLoadedSegment(*info));
+  resolved_segments_.emplace(segment_id, live);
+  return live;
+}
+
 bool FileCache::IsLoaded(const proto::FileReference& file) const {
   const FileKey key = GetFileKey(file);
   return segments_.contains(key) || bitmaps_.contains(key) ||
@@ -272,11 +291,13 @@ void FileCache::MarkCorrupt(FileKey key, const absl::Status& error) {
     LogError("file %s is corrupt or missing: %s", key.GetFileName(),
              GetMessage(error));
   }
+  resolved_segments_.clear();
   if (!absl::IsNotFound(error)) segments_.erase(key);
 }
 
 Task<absl::Status> FileCache::RemoveFile(FileKey key) {
   corrupt_files_.erase(key);
+  resolved_segments_.clear();
   auto contents =
       std::tuple(models_.extract(key), segments_.extract(key),
                  segments_without_model_.extract(key), bitmaps_.extract(key));
@@ -344,6 +365,7 @@ Task<FileCache::LoadResult<T>> FileCache::LoadFile(
       AddContext(contents.status(), "loading file " + key.GetFileName()));
   store_.TrackFile(key, version);
   corrupt_files_.erase(key);
+  resolved_segments_.clear();
   co_return loaded_files[key] = *std::move(contents);
 }
 

@@ -6,6 +6,8 @@
 #include <set>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
+#include "metadata/snapshot.h"
 #include "routing/routing_model.h"
 #include "worker/files/file_store.h"
 #include "worker/files/file_transfer.h"
@@ -31,6 +33,12 @@ class FileCache {
   // Returns Unavailable unless both files are loaded. Retains `info`.
   absl::StatusOr<LiveSegment> GetLoadedSegment(
       const proto::SegmentInfo& info) const;
+
+  // The same for a segment of `snapshot`, whose manifest must outlive the
+  // result. Returns InvalidArgument if there is no such segment. Takes constant
+  // time for a segment that it has returned since the manifest last changed.
+  absl::StatusOr<LiveSegment> GetSnapshotSegment(const Snapshot& snapshot,
+                                                 SegmentId segment_id);
 
   // Returns whether the file is in memory, from which it can be restored.
   bool IsLoaded(const proto::FileReference& file) const;
@@ -116,6 +124,10 @@ class FileCache {
   LoadedFiles<Segment> segments_;
   LoadedFiles<Segment> segments_without_model_;
   LoadedFiles<DeleteBitmap> bitmaps_;
+  // The results of GetSnapshotSegment for `resolved_manifest_`. Clear it before
+  // an element of `segments_` or `bitmaps_` is removed or replaced.
+  absl::flat_hash_map<SegmentId, LiveSegment> resolved_segments_;
+  std::weak_ptr<const proto::Manifest> resolved_manifest_;
   // Files whose copy on disk is corrupt or missing.
   std::map<FileKey, absl::Status> corrupt_files_;
   uint64_t loss_count_ = 0;

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "metadata/manifest.h"
+#include "metadata/unloaded_segment.h"
 #include "quarantine/quarantine.h"
 #include "worker/files/file_store.h"
 #include "worker/test_support.h"
@@ -156,6 +157,17 @@ TEST_F(FileLifecycleTest, RefusesAndRepairsSegmentThatFailsChecksumInRead) {
   cluster_.RunFor(1s);
   ExpectRowsOnNode(kReplica);
   EXPECT_TRUE(ReadFile(kReplica, file) == ReadFile(kBuilder, file));
+}
+
+TEST_F(FileLifecycleTest, UnloadsCorruptSegmentThatWasReadBefore) {
+  ExpectRowsOnNode(kReplica);
+  const proto::SegmentInfo segment = GetManifest().segments(0);
+  CorruptMiddleByte(kReplica, segment.file());
+  cluster_.GetExecutorDelays().disk = {1s, 1s};
+  EXPECT_THAT(LookUpRows(kReplica, MakeRead()),
+              IsError(StatusCode::kUnavailable, "corrupt"));
+  EXPECT_EQ(ParseUnloadedSegmentId(LookUpRows(kReplica, MakeRead()).status()),
+            segment.segment_id());
 }
 
 TEST_F(FileLifecycleTest, MergesFromOtherHolderWhenLocalCopyIsCorrupt) {

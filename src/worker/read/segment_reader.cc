@@ -27,11 +27,11 @@ constexpr uint64_t kRequestOverheadBytes = uint64_t{16} << 10;
 constexpr uint64_t kMinAdmittedScanCount = 32;
 
 absl::StatusOr<std::vector<LiveSegment>> GetRequestedSegments(
-    const FileCache& cache, const proto::Manifest& manifest,
+    FileCache& cache, const Snapshot& snapshot,
     const proto::ReadSegmentsRequest& request) {
   std::vector<LiveSegment> segments;
   segments.reserve(
-      std::min(request.segment_ids_size(), manifest.segments_size()));
+      std::min(request.segment_ids_size(), snapshot.manifest->segments_size()));
   std::vector<SegmentId> sorted_ids(request.segment_ids().begin(),
                                     request.segment_ids().end());
   std::ranges::sort(sorted_ids);
@@ -41,13 +41,8 @@ absl::StatusOr<std::vector<LiveSegment>> GetRequestedSegments(
         absl::StrFormat("segment_ids repeats segment %d", *repeated));
   }
   for (const SegmentId segment_id : request.segment_ids()) {
-    const proto::SegmentInfo* info = FindSegment(manifest, segment_id);
-    if (info == nullptr) {
-      return absl::InvalidArgumentError(
-          absl::StrFormat("segment %d is not in the snapshot at index %d",
-                          segment_id, request.snapshot_index()));
-    }
-    SIVF_ASSIGN_OR_RETURN(LiveSegment segment, cache.GetLoadedSegment(*info));
+    SIVF_ASSIGN_OR_RETURN(LiveSegment segment,
+                          cache.GetSnapshotSegment(snapshot, segment_id));
     segments.push_back(std::move(segment));
   }
   return segments;
@@ -131,7 +126,7 @@ Task<absl::StatusOr<proto::ReadSegmentsResponse>> SegmentReader::ReadSegments(
                                request.snapshot_index(), deadline));
   SIVF_CO_ASSIGN_OR_RETURN(
       read.segments,
-      GetRequestedSegments(context.cache, *read.snapshot.manifest, request));
+      GetRequestedSegments(context.cache, read.snapshot, request));
   read.is_background = request.scan().is_background() ||
                        (request.scan().is_calibration() &&
                         CountStoredRows(*read.snapshot.manifest) >=
