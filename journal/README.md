@@ -8,6 +8,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [The codec of the in-segment index](list-codec.md): local lists, fine lists and 4-bit codes, and how they differ from the prototype.
 - [Which fine lists to scan](list-cutoff.md): one distance per query prunes the fine lists.
 - [The cost of a scan per code](scan-cost.md): prefetching, byte planes and batched projection, against the limit of memory.
+- [The scan of one query on one of 400 workers](single-query-scan.md): its roofline, and a shorter loop over row codes.
 - [Measuring the list margin and the cutoff](measured-pruning.md): what a large collection's scan skips, and why it has no more lists.
 - [Scan margins in the effort levels](scan-margins.md): how wide the codes' bounds are at each effort level.
 - [Segment format 3](segment-format-3.md): float16 rows, duplicates and the vector index.

@@ -32,41 +32,46 @@ SIVF_INLINE void PrefetchToL2(const void* address) {
   __builtin_prefetch(address, /*rw=*/0, /*locality=*/2);
 }
 
-// Calls `body(index, prefetch_next)` for the blocks in [begin, end). `body`
-// calls `prefetch_next()` once for each word after the first `factor_count`,
-// which loads a word of a distant block into the L2 cache, and one of a near
-// block into the L1 cache. A burst of prefetches would instead stall until its
-// misses have buffers, and no arithmetic would overlap that.
-template <typename Block, typename Body>
+// Calls `visit(index, sums)` for the blocks in [begin, end), with the sums of
+// the entries of `table` for their words after the first `factor_count`.
+template <typename Kernels, typename Block, typename Visit>
 SIVF_INLINE void VisitBlocks(const Block* blocks, size_t begin, size_t end,
                              size_t word_count, size_t factor_count,
-                             const Body& body) {
-  constexpr size_t kPrefetchLineCount = 80;
+                             const CodeTable& table, const Visit& visit) {
+  constexpr size_t kPrefetchLineCount = 128;
   constexpr size_t kNearDistance = 2;
   const size_t distance = kPrefetchLineCount / word_count + 1;
+  // Each prefetch assumes a full block, which saves the address arithmetic.
   for (size_t i = begin; i < std::min(end, begin + distance); ++i) {
     for (size_t w = 0; w < word_count; ++w) {
-      PrefetchToL2(blocks[i].words + w * blocks[i].size);
+      PrefetchToL2(blocks[i].words + w * kBlockCodeCount);
     }
-    PrefetchToL2(blocks[i].words + word_count * blocks[i].size - 1);
+    PrefetchToL2(blocks[i].words + word_count * kBlockCodeCount - 1);
   }
+  Int32x16 previous_sums = {};
   for (size_t i = begin; i < end; ++i) {
-    const Block& distant = blocks[std::min(i + distance, end - 1)];
-    const Block& near = blocks[std::min(i + kNearDistance, end - 1)];
-    const uint32_t* distant_words = distant.words;
-    const uint32_t* near_words = near.words;
-    const size_t distant_size = distant.size;
-    const size_t near_size = near.size;
+    const uint32_t* distant = blocks[std::min(i + distance, end - 1)].words;
+    const uint32_t* near = blocks[std::min(i + kNearDistance, end - 1)].words;
+    // Loads a word of a distant block into the L2 cache, and one of a near
+    // block into the L1 cache. A burst of prefetches would instead stall until
+    // its misses have buffers, and no arithmetic would overlap that.
     const auto prefetch_next = [&]() SIVF_INLINE_LAMBDA {
-      PrefetchToL2(distant_words);
-      __builtin_prefetch(near_words);
-      distant_words += distant_size;
-      near_words += near_size;
+      PrefetchToL2(distant);
+      __builtin_prefetch(near);
+      distant += kBlockCodeCount;
+      near += kBlockCodeCount;
     };
     for (size_t w = 0; w < factor_count; ++w) prefetch_next();
-    body(i, prefetch_next);
-    PrefetchToL2(distant_words - 1);
+    Int32x16 sums;
+    Kernels::template SumTableEntries<ByteOrder::kByPlane>(
+        blocks[i].words + factor_count * blocks[i].size, blocks[i].size,
+        word_count - factor_count, table, sums, prefetch_next);
+    PrefetchToL2(distant - 1);
+    // Lagging by a block overlaps the two long chains of dependent operations.
+    if (i > begin) visit(i - 1, previous_sums);
+    previous_sums = sums;
   }
+  if (begin < end) visit(end - 1, previous_sums);
 }
 
 // Returns the bits of `size` rows from `position`, and reads only their words.

@@ -66,6 +66,12 @@ float ComputeCutoffScore(double cutoff, const ScoreScale& scale,
       scale.slope);
 }
 
+// Returns the Parent::width of row blocks, for `row_width` times the margin.
+SIVF_INLINE float ComputeProductMargin(float row_width, float parent_score,
+                                       float table_error) {
+  return row_width * std::sqrt(std::max(parent_score, 0.0F)) + 2 * table_error;
+}
+
 // Returns a bit for each of `count` FineListRows in `row_words` that may have a
 // row in `row_mask`. Their rows count from `first_position`.
 uint32_t FindMarkedFineLists(const uint64_t* row_mask, size_t first_position,
@@ -91,14 +97,15 @@ void CodeScan::Start(const PreparedQuery& query, const ScanMargins& margins,
   margins_ = margins;
   margins_.list *= GetListWidthFactor(k);
   lists_ = lists;
+  has_row_mask_ = std::ranges::any_of(
+      lists, [](const ScannedList& list) { return list.row_mask != nullptr; });
   row_word_count_ = query.codec_->GetSizes().row_word_count;
   rank_ = k;
   refined_limit_ = -kInfinity;
   work_ = {};
-  for (Level* level : {&fine_, &rows_}) {
-    level->block_count = 0;
-    level->scanned_count = 0;
-  }
+  fine_.block_count = 0;
+  queued_block_count_ = 0;
+  rows_.block_count = 0;
   fine_cutoffs_.clear();
   refined_count_ = 0;
   ScoreCenters();
@@ -170,58 +177,55 @@ void CodeScan::ScoreCenters() {
       }
     }
   });
-  for (const ScoredLocalList& local : locals_) {
-    if (local.list != nullptr) continue;
+  for (const auto& [list, list_index, score] : locals_) {
+    if (list != nullptr) continue;
     const auto& header =
-        *reinterpret_cast<const ListHeader*>(lists_[local.list_index].codes);
-    AddRowBlocks({local.score, std::numeric_limits<float>::lowest(),
-                  local.list_index, header.row_width},
-                 0, header.row_count);
+        *reinterpret_cast<const ListHeader*>(lists_[list_index].codes);
+    ReserveElements(queued_blocks_,
+                    queued_block_count_ + header.row_count / kBlockCodeCount);
+    queued_block_count_ += WriteRowBlocks(
+        {score, std::numeric_limits<float>::lowest(), list_index,
+         ComputeProductMargin(margins_.row * header.row_width, score,
+                              query.row_table_.error)},
+        sections_[list_index].row_codes, row_word_count_, {0, header.row_count},
+        &queued_blocks_[queued_block_count_]);
+    work_.row_code_count += header.row_count;
   }
 }
 
-SIVF_INLINE void CodeScan::AddRowBlocks(Parent parent, uint32_t first_row,
-                                        uint32_t row_count) {
-  const ScannedList& list = lists_[parent.list_index];
-  const size_t stride = kBlockCodeCount * row_word_count_;
-  const uint32_t* const words =
-      sections_[parent.list_index].row_codes + first_row * row_word_count_;
-  const size_t last = (row_count - 1) / kBlockCodeCount;
-  ReserveElements(rows_.blocks, rows_.block_count + last);
-  Block* const blocks = &rows_.blocks[rows_.block_count];
-  const auto write_block = [&](size_t i) SIVF_INLINE_LAMBDA {
-    blocks[i] = {parent, words + std::min(i, last) * stride,
-                 static_cast<uint32_t>(first_row + i * kBlockCodeCount),
-                 kBlockCodeCount, kLaneMasks[kBlockCodeCount]};
-  };
+SIVF_INLINE size_t CodeScan::WriteRowBlocks(Parent parent,
+                                            const uint32_t* row_codes,
+                                            size_t word_count,
+                                            FineListRows rows, Block* blocks) {
+  // A block is one vector, and adding `step` gives the next one.
+  using BlockLanes = Lanes<uint64_t, 4>;
+  static_assert(offsetof(Block, words) == 2 * sizeof(uint64_t) &&
+                offsetof(Block, first_row) == 3 * sizeof(uint64_t));
+  const BlockLanes step = {
+      0, 0, kBlockCodeCount * word_count * sizeof(*row_codes), kBlockCodeCount};
+  auto block = __builtin_bit_cast(
+      BlockLanes,
+      Block{parent, row_codes + rows.first_row * word_count, rows.first_row,
+            kBlockCodeCount, kLaneMasks[kBlockCodeCount]});
+  const size_t last = (rows.row_count - 1) / kBlockCodeCount;
   // Writing the first blocks unconditionally avoids a mispredicted branch.
   constexpr size_t kUnconditionalCount = 4;
 #pragma unroll
-  for (size_t i = 0; i < kUnconditionalCount; ++i) write_block(i);
+  for (size_t i = 0; i < kUnconditionalCount; ++i, block += step)
+    StoreLanes(blocks + i, block);
 #pragma nounroll
-  for (size_t i = kUnconditionalCount; i <= last; ++i) write_block(i);
-  const size_t last_size = row_count - last * kBlockCodeCount;
+  for (size_t i = kUnconditionalCount; i <= last; ++i, block += step)
+    StoreLanes(blocks + i, block);
+  const size_t last_size = rows.row_count - last * kBlockCodeCount;
   blocks[last].size = last_size;
   blocks[last].lane_mask = kLaneMasks[last_size];
-  if (list.row_mask == nullptr) {
-    rows_.block_count += last + 1;
-    work_.row_code_count += row_count;
-    return;
-  }
-  size_t marked_count = 0;
-  for (Block block : std::span(blocks, last + 1)) {
-    block.lane_mask = GetLaneMask(
-        list.row_mask, list.first_position + block.first_row, block.size);
-    work_.row_code_count += std::popcount(block.lane_mask);
-    blocks[marked_count] = block;
-    marked_count += block.lane_mask != 0 ? 1 : 0;
-  }
-  rows_.block_count += marked_count;
+  return last + 1;
 }
 
 std::span<const CodeCandidate> CodeScan::TakeCandidates(double threshold) {
   const ScoreScale& scale = query_->score_scale_;
   const float limit = scale.ToScore(threshold);
+  max_bound_ = limit;
   size_t count = 0;
   for (float reached = -kInfinity; count == 0 && reached < limit;) {
     reached = Advance(limit);
@@ -243,35 +247,43 @@ std::span<const CodeCandidate> CodeScan::TakeCandidates(double threshold) {
 }
 
 float CodeScan::Advance(float limit) {
-  limit = EstimateLimit(limit);
+  limit = EstimateLimit(rank_, limit);
   if (limit <= refined_limit_) return limit;
   size_t local_count = kFirstLocalCount;
   size_t fine_count = kFirstFineCount + rank_;
   for (bool is_complete = false; !is_complete;) {
-    const size_t first_block = rows_.scanned_count;
+    const size_t first_block = rows_.block_count;
     const bool has_all_locals = ExpandLocalLists(limit, local_count);
     is_complete = ExpandFineLists(limit, fine_count) && has_all_locals;
     local_count = std::min(local_count * kRoundGrowth, kMaxRank);
     fine_count = std::min(fine_count * kRoundGrowth, kMaxRank);
     const size_t new_count = rows_.block_count - first_block;
-    if (new_count == 0 || (is_complete && new_count < first_block)) continue;
-    // The best of the new rows lower the limit for all others.
-    RefineRows(first_block,
-               FindLimitAtRank({&row_minima_[first_block],
-                                RoundUpToMultiple(new_count, kFloatLaneCount)},
-                               kLowestBlockFactor * rank_, limit));
-    limit = EstimateLimit(limit);
+    if (new_count > 0 && (!is_complete || new_count >= first_block)) {
+      // The best of the new rows lower the limit for all others.
+      RefineRows(
+          first_block,
+          FindLimitAtRank({&row_minima_[first_block],
+                           RoundUpToMultiple(new_count, kFloatLaneCount)},
+                          kLowestBlockFactor * rank_, limit));
+      limit = EstimateLimit(rank_, limit);
+    }
+    // If the best lists have few rows within the limit, the others will hardly
+    // lower it. One round then reads their codes in the order of the addresses.
+    if (!is_complete && !has_row_mask_ && limit == max_bound_ &&
+        EstimateLimit(rank_ / kRoundGrowth + 1, limit) == limit) {
+      local_count = fine_count = kMaxRank;
+    }
   }
   RefineRows(0, limit);
   refined_limit_ = std::max(refined_limit_, limit);
-  return EstimateLimit(limit);
+  return EstimateLimit(rank_, limit);
 }
 
-float CodeScan::EstimateLimit(float limit) const {
-  if (refined_count_ < rank_) return limit;
+float CodeScan::EstimateLimit(size_t rank, float limit) const {
+  if (refined_count_ < rank) return limit;
   return FindLimitAtRank(
       {estimates_.data(), RoundUpToMultiple(refined_count_, kFloatLaneCount)},
-      rank_, limit);
+      rank, limit);
 }
 
 size_t CodeScan::SelectSlots(const float* bounds, size_t count, float limit) {
@@ -297,6 +309,7 @@ bool CodeScan::ExpandLocalLists(float limit, size_t max_count) {
   bool is_complete = true;
   const size_t count = SelectLowestSlots(local_bounds_.data(), locals_.size(),
                                          limit, max_count, is_complete);
+  const size_t first_block = fine_.block_count;
   const size_t word_count = query_->codec_->GetSizes().fine_word_count;
   for (const uint32_t slot : std::span(slots_).first(count)) {
     const auto [list, list_index, score] = locals_[slot];
@@ -328,16 +341,15 @@ bool CodeScan::ExpandLocalLists(float limit, size_t max_count) {
     }
     work_.fine_code_count += list->fine_count;
   }
-  if (fine_.scanned_count < fine_.block_count) ScanFineBlocks();
+  if (first_block < fine_.block_count) ScanFineBlocks(first_block);
   return is_complete;
 }
 
-void CodeScan::ScanFineBlocks() {
+void CodeScan::ScanFineBlocks(size_t first_block) {
   ReserveElements(fine_.bounds, fine_.GetSlotCount());
   ReserveElements(fine_scores_, fine_.GetSlotCount());
   ReserveElements(fine_row_words_, fine_.GetSlotCount());
   RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
-    constexpr size_t kFactorCount = CodeSizes::kFineFactorCount;
     const CodeTable& table = query_->fine_table_;
     const size_t word_count = query_->codec_->GetSizes().fine_word_count;
     const Block* const blocks = fine_.blocks.data();
@@ -346,15 +358,11 @@ void CodeScan::ScanFineBlocks() {
     const float margin = margins_.list;
     const float basis_error =
         2 * query_->codec_->GetParts().basis.GetProductError();
-    VisitBlocks(
-        blocks, fine_.scanned_count, fine_.block_count, word_count,
-        kFactorCount,
-        [&](size_t index, const auto& prefetch_next) SIVF_INLINE_LAMBDA {
+    VisitBlocks<Kernels>(
+        blocks, first_block, fine_.block_count, word_count,
+        CodeSizes::kFineFactorCount, table,
+        [&](size_t index, const Int32x16& sums) SIVF_INLINE_LAMBDA {
           const Block block = blocks[index];
-          Int32x16 sums;
-          Kernels::template SumTableEntries<ByteOrder::kByPlane>(
-              block.words + kFactorCount * block.size, block.size,
-              word_count - kFactorCount, table, sums, prefetch_next);
           const auto factors = LoadLanes<Int32x16>(block.words);
           const auto extents = LoadLanes<Int32x16>(block.words + block.size);
           const auto row_words = LoadLanes<Int32x16>(
@@ -383,83 +391,121 @@ void CodeScan::ScanFineBlocks() {
               MaskBounds(bound, block.parent.bound, block.lane_mask);
         });
   });
-  fine_.scanned_count = fine_.block_count;
 }
 
 bool CodeScan::ExpandFineLists(float limit, size_t max_count) {
   bool is_complete = true;
   const size_t count = SelectLowestSlots(
       fine_.bounds.data(), fine_.GetSlotCount(), limit, max_count, is_complete);
-  for (const uint32_t slot : std::span(slots_).first(count)) {
-    const Block& block = fine_.blocks[slot / kBlockCodeCount];
-    const auto rows = FineListRows::Unpack(fine_row_words_[slot]);
-    AddRowBlocks(
-        {fine_scores_[slot], std::exchange(fine_.bounds[slot], kInfinity),
-         block.parent.list_index, block.parent.row_width},
-        block.first_row + rows.first_row, rows.row_count);
+  constexpr size_t kBatchSize = 32;
+  for (size_t first = 0; first < count; first += kBatchSize) {
+    QueueRowBlocks({&slots_[first], std::min(kBatchSize, count - first)});
   }
-  if (rows_.scanned_count < rows_.block_count) ScanRowBlocks();
+  if (has_row_mask_) ApplyRowMasks();
+  if (queued_block_count_ > 0) ScanRowBlocks();
   return is_complete;
+}
+
+void CodeScan::QueueRowBlocks(std::span<const uint32_t> fine_slots) {
+  // FineListRows has 8 bits for the row count.
+  constexpr size_t kMaxBlockCount = (UINT8_MAX + 1) / kBlockCodeCount;
+  ReserveElements(queued_blocks_,
+                  queued_block_count_ + fine_slots.size() * kMaxBlockCount);
+  RunVectorized([&] {
+    // The members would be loaded again after each store.
+    const Block* const blocks = fine_.blocks.data();
+    const uint32_t* const row_words = fine_row_words_.data();
+    const float* const scores = fine_scores_.data();
+    float* const bounds = fine_.bounds.data();
+    const Sections* const sections = sections_.data();
+    const size_t word_count = row_word_count_;
+    const float margin = margins_.row;
+    const float table_error = query_->row_table_.error;
+    Block* output = &queued_blocks_[queued_block_count_];
+    size_t row_count = 0;
+    for (const uint32_t slot : fine_slots) {
+      const Block& block = blocks[slot / kBlockCodeCount];
+      const uint32_t list_index = block.parent.list_index;
+      auto rows = FineListRows::Unpack(row_words[slot]);
+      rows.first_row += block.first_row;
+      output += WriteRowBlocks(
+          {scores[slot], std::exchange(bounds[slot], kInfinity), list_index,
+           ComputeProductMargin(margin * block.parent.width, scores[slot],
+                                table_error)},
+          sections[list_index].row_codes, word_count, rows, output);
+      row_count += rows.row_count;
+    }
+    queued_block_count_ = output - queued_blocks_.data();
+    work_.row_code_count += row_count;
+  });
+}
+
+void CodeScan::ApplyRowMasks() {
+  size_t marked_count = 0;
+  for (Block block : std::span(queued_blocks_).first(queued_block_count_)) {
+    if (const ScannedList& list = lists_[block.parent.list_index];
+        list.row_mask != nullptr) {
+      block.lane_mask = GetLaneMask(
+          list.row_mask, list.first_position + block.first_row, block.size);
+      work_.row_code_count -= block.size - std::popcount(block.lane_mask);
+    }
+    queued_blocks_[marked_count] = block;
+    marked_count += block.lane_mask != 0 ? 1 : 0;
+  }
+  queued_block_count_ = marked_count;
 }
 
 void CodeScan::ScanRowBlocks() {
   ThreadPool::YieldCore();
-  const size_t begin = rows_.scanned_count;
-  const size_t end = rows_.block_count;
-  ReserveElements(rows_.bounds, rows_.GetSlotCount());
-  ReserveElements(row_sums_, rows_.GetSlotCount());
-  ReserveElements(row_minima_, end);
+  const size_t count = std::exchange(queued_block_count_, 0);
+  const size_t max_block_count = rows_.block_count + count;
+  ReserveElements(rows_.blocks, max_block_count);
+  ReserveElements(rows_.bounds, max_block_count * kBlockCodeCount);
+  ReserveElements(row_sums_, max_block_count * kBlockCodeCount);
+  ReserveElements(row_minima_, max_block_count);
   RunKernel([&]<typename Kernels>(Kernels) SIVF_INLINE_LAMBDA {
     const CodeTable& table = query_->row_table_;
-    const Block* const blocks = rows_.blocks.data();
+    const Block* const blocks = queued_blocks_.data();
+    Block* const kept_blocks = rows_.blocks.data();
     float* const bounds = rows_.bounds.data();
     float* const minima = row_minima_.data();
     int16_t* const halved_sums = row_sums_.data();
     const float step = 2 * table.step;
-    const float error = 2 * table.error;
-    const float margin = margins_.row;
+    const float max_bound = max_bound_;
+    size_t kept_count = rows_.block_count;
 
-    const auto scan_block = [&](size_t index, const Block& block,
-                                size_t word_count,
-                                const auto& prefetch_next) SIVF_INLINE_LAMBDA {
-      Int32x16 sums;
-      Kernels::template SumTableEntries<ByteOrder::kByPlane>(
-          block.words + block.size, block.size, word_count - 1, table, sums,
-          prefetch_next);
+    const auto bound_rows = [&](size_t index,
+                                const Int32x16& sums) SIVF_INLINE_LAMBDA {
+      const Block& block = blocks[index];
       const auto factors = LoadLanes<Int32x16>(block.words);
       const Float32x16 products =
-          ConvertToFloats(sums) * step +
-          (margin * block.parent.row_width *
-               std::sqrt(std::max(block.parent.score, 0.0F)) +
-           error);
+          ConvertToFloats(sums) * step + block.parent.width;
       const Float32x16 bound =
-          MaskBounds((UnpackTerms(factors) + block.parent.score) -
-                         UnpackLengths(factors) * products,
-                     block.parent.bound, block.lane_mask);
-      GetLanes(bounds + index * kBlockCodeCount) = bound;
-      minima[index] = FindMinimum(bound);
-      StoreLanes(halved_sums + index * kBlockCodeCount,
+          SelectMaxima((UnpackTerms(factors) + block.parent.score) -
+                           UnpackLengths(factors) * products,
+                       BroadcastFloat(block.parent.bound));
+      const uint32_t lane_mask =
+          block.lane_mask &
+          Kernels::CompareValues(reinterpret_cast<const float*>(&bound),
+                                 max_bound);
+      if (lane_mask == 0) return;
+      const Float32x16 masked_bound =
+          MaskBounds(bound, block.parent.bound, block.lane_mask);
+      kept_blocks[kept_count] = block;
+      GetLanes(bounds + kept_count * kBlockCodeCount) = masked_bound;
+      minima[kept_count] = FindMinimum(masked_bound);
+      StoreLanes(halved_sums + kept_count * kBlockCodeCount,
                  __builtin_convertvector(sums >> 1, Lanes<int16_t>));
+      ++kept_count;
     };
-    const auto scan_blocks = [&](auto word_count) SIVF_INLINE_LAMBDA {
-      VisitBlocks(
-          blocks, begin, end, word_count, CodeSizes::kRowFactorCount,
-          [&](size_t index, const auto& prefetch_next) SIVF_INLINE_LAMBDA {
-            const Block block = blocks[index];
-            if (block.lane_mask != kLaneMasks[kBlockCodeCount]) {
-              return scan_block(index, block, word_count, prefetch_next);
-            }
-            // Most blocks are full, and constants simplify their code.
-            scan_block(index,
-                       {block.parent, block.words, block.first_row,
-                        kBlockCodeCount, kLaneMasks[kBlockCodeCount]},
-                       word_count, prefetch_next);
-          });
-    };
-    SpecializeWordCount<6, 8>(row_word_count_, scan_blocks);
+    SpecializeWordCount<6, 8>(
+        row_word_count_, [&](auto word_count) SIVF_INLINE_LAMBDA {
+          VisitBlocks<Kernels>(blocks, 0, count, word_count,
+                               CodeSizes::kRowFactorCount, table, bound_rows);
+        });
+    rows_.block_count = kept_count;
   });
-  std::fill_n(&row_minima_[end], kFloatLaneCount, kInfinity);
-  rows_.scanned_count = end;
+  std::fill_n(&row_minima_[rows_.block_count], kFloatLaneCount, kInfinity);
 }
 
 size_t CodeScan::SelectRowSlots(size_t first_block, float limit) {

@@ -67,7 +67,8 @@ class CodeScan {
 
   // Returns the next rows to read, which are valid until the next call. The
   // result is empty only once all rows whose bound is at most `threshold` have
-  // been returned. No row is returned twice.
+  // been returned. No row is returned twice. `threshold` must not exceed that
+  // of an earlier call since Start.
   std::span<const CodeCandidate> TakeCandidates(double threshold);
 
   // Returns the work since Start.
@@ -91,7 +92,9 @@ class CodeScan {
     float score;
     float bound;
     uint32_t list_index;
-    float row_width;
+    // In a fine block, the row width of its local list. In a row block, what
+    // the bound adds to the inner product with a row's codewords.
+    float width;
   };
 
   struct Block {
@@ -110,24 +113,31 @@ class CodeScan {
 
     std::vector<Block> blocks;
     size_t block_count = 0;
-    size_t scanned_count = 0;  // The later blocks have no bounds yet.
     AlignedVector<float> bounds;
   };
 
   void ScoreCenters();
-  // Requires `row_count` >= 1.
-  void AddRowBlocks(Parent parent, uint32_t first_row, uint32_t row_count);
+  // Writes the blocks of at least one row of a list, and returns their count.
+  // May overwrite 3 further `blocks`.
+  static size_t WriteRowBlocks(Parent parent, const uint32_t* row_codes,
+                               size_t word_count, FineListRows rows,
+                               Block* blocks);
 
   // Refines all rows whose bound is at most the result, which is the lower of
   // `limit` and an estimate of the score at `rank_`.
   float Advance(float limit);
-  float EstimateLimit(float limit) const;
+  float EstimateLimit(size_t rank, float limit) const;
 
   // These scan the children of the lowest `max_count` lists whose bound is at
   // most `limit`, and return whether that left none.
   bool ExpandLocalLists(float limit, size_t max_count);
   bool ExpandFineLists(float limit, size_t max_count);
-  void ScanFineBlocks();
+  void ScanFineBlocks(size_t first_block);
+  void QueueRowBlocks(std::span<const uint32_t> fine_slots);
+  // Masks the lanes of the queued blocks, and removes those without any.
+  void ApplyRowMasks();
+  // Moves the queued blocks with a bound up to `max_bound_` to `rows_`, and
+  // discards the others.
   void ScanRowBlocks();
   // Refines the rows from `first_block` on whose bound is at most `limit`.
   void RefineRows(size_t first_block, float limit);
@@ -146,10 +156,12 @@ class CodeScan {
   const PreparedQuery* query_ = nullptr;
   ScanMargins margins_;
   std::span<const ScannedList> lists_;
+  bool has_row_mask_ = false;       // In any list.
   std::vector<Sections> sections_;  // By list.
   size_t row_word_count_ = 0;
   size_t rank_ = 0;
   float refined_limit_ = 0;  // All rows up to it are refined.
+  float max_bound_ = 0;      // The latest threshold, as a score.
   CodeScanWork work_;
 
   std::vector<ScoredLocalList> locals_;
@@ -159,6 +171,8 @@ class CodeScan {
   AlignedVector<float> fine_scores_;
   AlignedVector<uint32_t> fine_row_words_;  // Packed FineListRows.
   std::vector<float> fine_cutoffs_;         // By block.
+  std::vector<Block> queued_blocks_;        // Of rows that are not scanned yet.
+  size_t queued_block_count_ = 0;
   Level rows_;
   AlignedVector<int16_t> row_sums_;  // Of the table entries, halved.
   AlignedVector<float> row_minima_;  // By block: at most its lowest bound.

@@ -220,6 +220,32 @@ TEST_F(BoundTest, YieldsExactlyTheMaskedRowsUpToTheThreshold) {
   }
 }
 
+TEST_F(BoundTest, YieldsAllRowsUpToTheLastOfFallingThresholds) {
+  constexpr size_t kK = 40;
+  const auto all_bounds = CollectBounds(query_, index_.lists, kK, kInfinity);
+  std::vector<double> thresholds;
+  for (const auto [position, bound] : all_bounds) thresholds.push_back(bound);
+  std::ranges::sort(thresholds);
+  // Up to rank 5, the first round of the scan finds too few rows for a second.
+  for (const size_t first_rank : {0, 5, 30, 200, 3000}) {
+    const double last_threshold = thresholds[first_rank / 2];
+    index_.scan.Start(query_, {}, kK, index_.lists);
+    std::map<uint32_t, double> bounds;
+    for (auto batch = index_.scan.TakeCandidates(thresholds[first_rank]);
+         !batch.empty(); batch = index_.scan.TakeCandidates(last_threshold)) {
+      for (const CodeCandidate& candidate : batch) {
+        EXPECT_TRUE(bounds.emplace(candidate.position, candidate.bound).second);
+      }
+    }
+    auto expected = all_bounds;
+    for (auto* rows : {&bounds, &expected}) {
+      std::erase_if(
+          *rows, [&](const auto& row) { return row.second > last_threshold; });
+    }
+    EXPECT_EQ(bounds, expected) << "first_rank=" << first_rank;
+  }
+}
+
 TEST_F(BoundTest, SkippingUnmarkedFineListsChangesNoBound) {
   constexpr size_t kRowsPerMark = 97;
   std::vector<uint64_t> mask((index_.ids.size() + 63) / 64);

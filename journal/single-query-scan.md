@@ -1,0 +1,69 @@
+# The scan of one query on one of 400 workers
+
+## Problem
+
+[On 400 workers](time-on-400-workers.md), a request has one query with a threshold, and about 5 lists of 17,000 rows. Earlier tuning had small lists, or no threshold.
+
+A test program repeated such requests on one core: 1.5M `embedding` rows of 768 components in 88 lists, the key of rank 50 among 20 lists as the threshold, and a pass over 4 MiB
+between requests. The machine was a Zen 4 virtual machine at a load of 40 to 65 on 32 cores. Its speed varied by 30%, so the compared programs ran at once on one core.
+Every change keeps the results' bits, which a hash of all hits confirmed.
+
+## Roofline
+
+A request with the list margin 2, which scans every row code here, and with the margin 1:
+
+| Stage | Work | KB | µs before, margin 2 | Work at margin 1 |
+|---|---|---|---|---|
+| Projection and tables | 768 axes | 660 | 23 | The same |
+| Centers | 102 | 78 | 11 | The same |
+| Fine codes | 2,800 | 200 | 20 | The same |
+| Expanding fine lists | | | 40 | |
+| Row codes | 87,500 | 2,800 | 208 | 30,900 |
+| Selection of rows | | | 16 | |
+| Refinements | 740 | 95 | 30 | 590 |
+| Stored rows | 30 | 46 | 16 | 30 |
+
+A loop of only loads and prefetches took 18 to 20 ns per block of 512 bytes in a stream, which is 26 GB/s. All 3.9 MB then need 150 µs, against 385.
+With 35% of the runs of 1 KiB, it took 30 to 46 ns per block, presumably since the hardware prefetches the gaps too. So **pruning 65% of the fine lists saves only 20 to 50% of the memory time.**
+
+The row codes took 35 ns per block, and were bound by computation: the samples followed the chain of dependent operations, half of them after the table lookups.
+
+## Changes
+
+Times are relative to the code before, with the margins 2 and 1. Each row includes the earlier ones.
+
+| Change | 2 | 1 |
+|---|---|---|
+| Only blocks with a bound within the threshold are stored, behind a branch. Prefetches have constant offsets, one code serves full and partial blocks, and a block's descriptor is one vector. | 0.90 | 0.97 |
+| If the first round has fewer than `k` / 4 rows within the threshold, the second takes all other lists, in the order of their addresses | 0.82 | 0.93 |
+| The square root is taken once per fine list | 0.80 | 0.92 |
+| A block's bounds are computed after the next block's sums | 0.77 | 0.91 |
+| **All, with a prefetch distance of 128 lines instead of 80** | **0.77** | **0.89** |
+
+| Final runs, µs | Before | After |
+|---|---|---|
+| Margin 2 | 383, 357, 337 | 295, 264, 267 |
+| Margin 1 | 201, 194, 198 | 178, 173, 177 |
+| Margin 1, no threshold | 377, 363, 388 | 355, 340, 361 |
+| Margin 2, AVX2 | 489, 496, 443 | 423, 431, 420 |
+
+`segment_benchmark` with 1M × 128 in 1,000 lists took 0.91 to 0.95 of its time, and 0.96 to 0.98 with AVX2, in two runs.
+A scan with a filter keeps its growing rounds, since few matches in the first say nothing about the threshold.
+
+## No gain
+
+- Discarding blocks without a branch, by advancing the output index: 1.04. The next block's stores then wait for the whole chain.
+- Chunks of 32 blocks in the L1 cache, with one pass for the sums and one for the bounds: 1.02. **Wrong guess:** that the 140 bytes of scratch memory per block were the cost. It was the instructions.
+- Interleaving 4 or 16 address ranges: 1.03 to 1.09, although the loop of only loads gained a third from it. Descending addresses: 1.01.
+- Prefetching a refinement record as soon as its row passes: 1.02.
+- Prefetching the centers or the axes to the L2 cache: 1.00.
+
+## Not built
+
+- **Preparing the query on the coordinator** saves 20 µs per request, but its coordinates add 1.5 KB, which cost 12 µs on the test cluster's network. The vector must travel too, for the exact distances.
+- **Reading fewer stored rows by their order.** A request has about 3 of the 50 hits, so no row lowers its threshold. Only a tighter threshold or longer refinement codes would help.
+
+## What is left
+
+With the margin 1, a request reads 2.1 MB, which is 80 µs as one stream and about 115 µs with the gaps, against 175. No stage but the row codes has over a tenth of it.
+A further factor needs fewer bytes: smaller lists, narrower margins, or fewer workers per query.
