@@ -24,6 +24,9 @@ constexpr Duration kFlushAge = 30s;
 constexpr int kManyShardsCount = 64;
 constexpr uint64_t kManyShardsFlushRowCount = 80'000;
 constexpr Duration kManyShardsFlushAge = 60s;
+// A flush builds a segment per shard. Unless the tail is full, that happens at
+// most once per this interval in the whole cluster, on average.
+constexpr Duration kFlushAgePerShard = 250ms;
 
 // A tail that fills sooner than this grows faster than paced flushes empty it.
 constexpr Duration kMinRoutineFlushAge = 2s;
@@ -77,6 +80,12 @@ uint64_t GetFlushRowCount(const proto::Manifest& manifest) {
   return std::min(
       HasManyShards(manifest) ? kManyShardsFlushRowCount : kFlushRowCount,
       kFlushByteCount / (manifest.settings().dimension() * sizeof(float)));
+}
+
+Duration GetFlushAge(const proto::Manifest& manifest) {
+  if (!HasManyShards(manifest)) return kFlushAge;
+  return std::max(kManyShardsFlushAge,
+                  kFlushAgePerShard * manifest.shard_map().boundaries_size());
 }
 
 // Returns those of `segments` that are unlocked and at most half full, smallest
@@ -224,9 +233,7 @@ bool ShouldFlush(const proto::Manifest& manifest, const TailState& tail) {
   }
   return IsFlushRequested(manifest) ||
          tail.stored_row_count >= GetFlushRowCount(manifest) ||
-         (tail.live_row_count > 0 &&
-          tail.age >=
-              (HasManyShards(manifest) ? kManyShardsFlushAge : kFlushAge));
+         (tail.live_row_count > 0 && tail.age >= GetFlushAge(manifest));
 }
 
 bool IsRoutineFlush(const proto::Manifest& manifest, const TailState& tail) {

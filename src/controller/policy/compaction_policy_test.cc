@@ -71,6 +71,14 @@ TEST(FlushPolicyTest, FlushesByStoredRowsBytesOrAge) {
   EXPECT_TRUE(ShouldFlush(manifest, {4096, 4096, 0s}));
 }
 
+TEST(FlushPolicyTest, AgeLimitGrowsWithTheShardCount) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_shard_map()->mutable_boundaries()->Resize(1600, 0);
+  EXPECT_FALSE(ShouldFlush(manifest, {79'999, 79'999, 399s}));
+  EXPECT_TRUE(ShouldFlush(manifest, {1, 1, 400s}));
+  EXPECT_TRUE(ShouldFlush(manifest, {80'000, 80'000, 10s}));
+}
+
 TEST(FlushPolicyTest, RequiresAModelAutomaticCompactionAndAnUnlockedTail) {
   std::vector<proto::Manifest> manifests(3, MakeTestManifest());
   manifests[0].clear_current_fingerprint();
