@@ -58,6 +58,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Leases on the snapshots of long reads](snapshot-leases.md): long reads beside writes.
 - [One plan per query, one loop per batch](query-plan.md): the coordinator's state machine.
 - [Fan-out, hedging and batching](fan-out.md): messages cost more than scans.
+- [Pacing the log's feed](feed-pacing.md): fewer packets on idle workers, large entries, and flushes into many shards.
 - [The fan-out on 400 workers](large-fan-out.md): idle connections, the batch delay, and why the placement stays.
 - [One round on a small cover of holders](holder-cover.md): asking few workers.
 - [A layout per fingerprint](layout-per-fingerprint.md): a narrow fan-out under two models.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "cluster/cluster_directory.h"
 #include "log/epoch_store.h"
 #include "log/feed_tree.h"
 
@@ -22,10 +23,27 @@ constexpr Duration kMaxRetryDelay = 500ms;
 
 // A parent that sends large batches is congested, not paused. If every node
 // then fetched the same entries from the replicas, their links would saturate.
+// The same holds while a large entry, such as a commit, descends the tree.
 constexpr Duration kHedgePausePerByte = 500ns;
 
 // Covers a leader change.
 constexpr Duration kRequestLifetime = 3s;
+
+// Every read of these nodes waits for the latest entries, and their event loops
+// limit the rate of searches.
+std::vector<NodeId> GetDedicatedCoordinatorIds(
+    const ClusterDirectory* directory) {
+  std::vector<NodeId> node_ids;
+  if (directory == nullptr) return node_ids;
+  if (const auto view = directory->GetView()) {
+    for (const auto& [node_id, member] : view->members) {
+      if (member.is_live && member.registration.is_coordinator() &&
+          !member.registration.is_worker())
+        node_ids.push_back(node_id);
+    }
+  }
+  return node_ids;
+}
 
 }  // namespace
 
@@ -57,6 +75,10 @@ Task<> FeedClient::Run() {
         failure_times_[parent] = context_.GetTime();
       }
       retry_delay = kMinRetryDelay;
+      if (ShouldPacePolls(old_index)) {
+        if (GetMissingIndex() != 0) context_.feed_pacer.RecordWait();
+        co_await context_.feed_pacer.WaitForNextPoll();
+      }
       continue;
     }
     failure_times_[parent] = context_.GetTime();
@@ -72,6 +94,7 @@ Task<> FeedClient::Run() {
 
 void FeedClient::RequestIndex(LogIndex index) {
   if (index <= context_.replica.GetStableIndex()) return;
+  context_.feed_pacer.RecordWait();
   if (context_.GetTime() >= request_expiry_time_) requested_index_ = 0;
   if (index >= requested_index_) {
     requested_index_ = index;
@@ -85,9 +108,18 @@ void FeedClient::RequestIndex(LogIndex index) {
 NodeId FeedClient::SelectParent() {
   const MonotonicTime now = context_.GetTime();
   if (now >= sources_expiry_time_) {
-    sources_ = GetFeedSources(context_.node.node_id,
-                              GetMembers(context_.replica.GetConfiguration()),
-                              get_live_node_ids_(), context_.collection_id);
+    const NodeId& node_id = context_.node.node_id;
+    const std::vector<NodeId> replica_ids =
+        GetMembers(context_.replica.GetConfiguration());
+    const std::vector<NodeId> live_ids = get_live_node_ids_();
+    const std::vector<NodeId> leaf_ids =
+        GetDedicatedCoordinatorIds(context_.options.directory);
+    sources_ = GetFeedSources(node_id, replica_ids, live_ids,
+                              context_.collection_id, leaf_ids);
+    is_below_relay_ = sources_.size() > replica_ids.size();
+    is_paced_ = HasFeedRelays(live_ids.size(), replica_ids.size()) &&
+                !context_.replica.IsStoring() &&
+                std::ranges::count(leaf_ids, node_id) == 0;
     // Only the leader is certain to hold what a lagging replica lacks.
     if (context_.replica.IsStoring() && !context_.last_leader_node_id.empty()) {
       sources_.insert(sources_.begin(), context_.last_leader_node_id);
@@ -103,6 +135,12 @@ NodeId FeedClient::SelectParent() {
     return failure == failure_times_.end() ? MonotonicTime::min()
                                            : failure->second;
   });
+}
+
+// A large batch is a part of a backlog, or already amortizes its messages.
+bool FeedClient::ShouldPacePolls(LogIndex old_index) const {
+  return is_paced_ && context_.replica.GetStableIndex() > old_index &&
+         last_response_bytes_ < context_.options.batch_bytes / 2;
 }
 
 LogIndex FeedClient::GetMissingIndex() const {
@@ -155,6 +193,9 @@ Task<absl::Status> FeedClient::Fetch(NodeId node_id, bool is_parent) {
   proto::LogFetchRequest request;
   request.set_after_index(context_.replica.GetStableIndex());
   *request.mutable_witness() = read_index_.GetWitness();
+  request.set_is_urgent(is_parent && context_.feed_pacer.StartPoll());
+  request.set_omits_large_entries(!is_parent && is_below_relay_ &&
+                                  !has_awaited_large_entry_);
   const MonotonicTime start_time = context_.GetTime();
   AdaptiveTimeout& timeout =
       fetch_timeouts_.try_emplace(node_id, kCallTimeout, kMaxTransferTimeout)
@@ -164,8 +205,16 @@ Task<absl::Status> FeedClient::Fetch(NodeId node_id, bool is_parent) {
   timeout.RecordCall(result.status(), context_.GetTime() - start_time);
   SIVF_CO_ASSIGN_OR_RETURN(proto::LogFetchResponse response, std::move(result));
   if (is_parent) {
+    last_response_bytes_ = response.ByteSizeLong();
     earliest_direct_fetch_time_ =
-        context_.GetTime() + (kHedgePausePerByte * response.ByteSizeLong());
+        context_.GetTime() + (kHedgePausePerByte * last_response_bytes_);
+    has_awaited_large_entry_ = false;
+  } else if (response.omitted_byte_count() > 0 &&
+             context_.replica.GetStableIndex() == request.after_index()) {
+    earliest_direct_fetch_time_ =
+        context_.GetTime() +
+        (kHedgePausePerByte * response.omitted_byte_count());
+    has_awaited_large_entry_ = true;
   }
   Replica& replica = context_.replica;
   SIVF_CO_RETURN_IF_ERROR(context_.LearnHistory(

@@ -30,6 +30,8 @@ class FeedClient {
 
  private:
   NodeId SelectParent();
+  // Follows a poll that began at the stable index `old_index`.
+  bool ShouldPacePolls(LogIndex old_index) const;
   LogIndex GetMissingIndex() const;
   Task<> FetchMissingEntries();
   void StartDirectFetch();
@@ -46,12 +48,17 @@ class FeedClient {
   std::map<NodeId, AdaptiveTimeout> fetch_timeouts_;  // By source.
   std::vector<NodeId> sources_;
   MonotonicTime sources_expiry_time_;
+  bool is_below_relay_ = false;  // The parent in the tree is no replica.
+  bool is_paced_ = false;
+  size_t last_response_bytes_ = 0;                 // Of a poll.
   std::map<NodeId, MonotonicTime> failure_times_;  // Of polls of sources.
 
   LogIndex requested_index_ = 0;
   MonotonicTime request_expiry_time_;
   bool is_fetching_missing_entries_ = false;
   MonotonicTime earliest_direct_fetch_time_;
+  // Whether a replica has withheld a batch since the parent's last response.
+  bool has_awaited_large_entry_ = false;
   // The highest index that a pending direct fetch from each replica knows as
   // committed.
   std::map<NodeId, LogIndex> direct_fetches_;

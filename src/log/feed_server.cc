@@ -12,6 +12,12 @@ namespace {
 // An unfinished transfer adds kMaxTransferTimeout.
 constexpr Duration kCheckpointLifetime = 5s;
 
+// Relays may need longer than kHedgeDelay for such an entry.
+bool IsLargeEntry(const SharedEntry& entry) {
+  constexpr size_t kMinLargeEntryBytes = size_t{32} << 10;
+  return entry->payload().size() >= kMinLargeEntryBytes;
+}
+
 }  // namespace
 
 FeedServer::FeedServer(LogContext& context, Applier& applier)
@@ -25,6 +31,7 @@ Result<proto::LogFetchResponse> FeedServer::HandleFetch(
     replica.LearnCommit(request.witness());
     context_.changed.NotifyAll();
   }
+  if (request.is_urgent()) context_.feed_pacer.RecordWait();
   const LogIndex after_index = request.after_index();
   context_.PinEntriesAfter(after_index, kLagPinDuration);
   const bool has_entries = co_await context_.WaitUntil(
@@ -38,11 +45,14 @@ Result<proto::LogFetchResponse> FeedServer::HandleFetch(
     response.set_needs_checkpoint(true);
     co_return response;
   }
-  *response.mutable_batch() =
-      replica.GetLog()
-          .GetRange(after_index, replica.GetStableIndex(),
-                    context_.options.batch_bytes)
-          .ToProto();
+  const EntryRange range = replica.GetLog().GetRange(
+      after_index, replica.GetStableIndex(), context_.options.batch_bytes);
+  if (request.omits_large_entries() &&
+      std::ranges::any_of(range.entries, IsLargeEntry)) {
+    response.set_omitted_byte_count(range.byte_count);
+    co_return response;
+  }
+  *response.mutable_batch() = range.ToProto();
   SetPreviousLeaderNonce(replica.GetLog(), *response.mutable_batch());
   co_return response;
 }

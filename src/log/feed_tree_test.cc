@@ -9,6 +9,7 @@ namespace sivf::replication {
 namespace {
 
 using ::testing::ElementsAre;
+using ::testing::Pair;
 
 TEST(FeedTreeTest, BoundsFanOutAndDepthOfFourHundredNodes) {
   std::vector<NodeId> node_ids(400);
@@ -30,6 +31,25 @@ TEST(FeedTreeTest, BoundsFanOutAndDepthOfFourHundredNodes) {
       node_id = parents[node_id];
     }
   }
+}
+
+TEST(FeedTreeTest, ReplicasFeedTheLeavesEvenlyAndLeavesFeedNoNode) {
+  std::vector<NodeId> node_ids(400);
+  std::vector<NodeId> leaf_ids;
+  for (size_t i = 0; i < node_ids.size(); ++i) {
+    node_ids[i] = absl::StrFormat("n%03d", i);
+    if (i % 18 == 17) leaf_ids.push_back(node_ids[i]);
+  }
+  const std::vector<NodeId> replicas = {"n007", "n100", "n399"};
+  std::map<NodeId, size_t> leaf_counts;  // By parent.
+  for (const NodeId& node_id : node_ids) {
+    const NodeId parent = GetFeedSources(node_id, replicas, node_ids,
+                                         /*rotation=*/17, leaf_ids)[0];
+    EXPECT_EQ(std::ranges::count(leaf_ids, parent), 0);
+    if (std::ranges::count(leaf_ids, node_id) > 0) ++leaf_counts[parent];
+  }
+  EXPECT_THAT(leaf_counts,
+              ElementsAre(Pair("n007", 8), Pair("n100", 7), Pair("n399", 7)));
 }
 
 TEST(FeedTreeTest, UsesReplicasForReplicaAndForNodeThatIsNotLive) {

@@ -12,6 +12,7 @@
 #include "cluster/node_context.h"
 #include "log/adaptive_timeout.h"
 #include "log/entry_retention.h"
+#include "log/feed_pacer.h"
 #include "log/log_methods.h"
 #include "log/log_options.h"
 #include "log/recovery_lease.h"
@@ -147,6 +148,7 @@ struct LogContext {
   std::weak_ptr<void> owner;
   Replica replica;
   Notifier changed;
+  FeedPacer feed_pacer{node.loop};
   AdaptiveTimeout store_timeout{kCallTimeout, kMaxStoreTimeout};
   bool is_loaded = false;
   bool is_dropped = false;

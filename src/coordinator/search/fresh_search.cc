@@ -9,6 +9,7 @@
 #include "coordinator/fresh_read.h"
 #include "coordinator/search/live_rows.h"
 #include "coordinator/search/search_executor.h"
+#include "log/feed_pacer.h"
 #include "log/replicated_log.h"
 #include "metadata/manifest.h"
 #include "metadata/probe_inputs.h"
@@ -16,8 +17,10 @@
 namespace sivf {
 namespace {
 
-// Longer than the log takes to reach a worker around a paused relay.
-constexpr Duration kEarlySnapshotAge = 100ms;
+// Longer than the log takes to reach a worker through three paced levels of
+// its tree, and around a paused relay.
+constexpr Duration kEarlySnapshotAge =
+    (3 * replication::FeedPacer::kInterval) + 150ms;
 
 bool CanSearchEarly(const Collection& collection,
                     const SearchOptions& options) {
@@ -75,8 +78,7 @@ class BatchAttempt {
         });
     if (!is_early) SIVF_CO_RETURN_IF_ERROR(co_await WaitForFreshSnapshot());
     const Snapshot& snapshot =
-        is_early ? collection_.GetRecentSnapshot(kEarlySnapshotAge)
-                 : GetFreshSnapshot();
+        is_early ? SelectEarlySnapshot(collection_) : GetFreshSnapshot();
     MonotonicTime deadline = batch_.segment_deadline;
     if (batch_.options.may_have_later_rounds) {
       deadline -= (deadline - context_.loop.GetTime()) / kLaterRoundTimeDivisor;
@@ -184,6 +186,12 @@ class BatchAttempt {
 };
 
 }  // namespace
+
+const Snapshot& SelectEarlySnapshot(const Collection& collection) {
+  const Snapshot& early = collection.GetRecentSnapshot(kEarlySnapshotAge);
+  const Snapshot& latest = collection.GetLatestSnapshot();
+  return CanRowsOnlyDisappear(early, latest) ? early : latest;
+}
 
 Task<> SearchFreshSnapshot(const SearchContext& context, Collection& collection,
                            SearchBatch batch) {

@@ -42,4 +42,8 @@ struct SearchBatch {
 Task<> SearchFreshSnapshot(const SearchContext& context, Collection& collection,
                            SearchBatch batch);
 
+// Returns a snapshot that the workers have probably applied. Returns the latest
+// one if a search of an older one is already known to need a repetition.
+const Snapshot& SelectEarlySnapshot(const Collection& collection);
+
 }  // namespace sivf
