@@ -64,7 +64,7 @@ Task<> RecallCollector::PollNodes() {
     return !registry_.GetCollections().contains(entry.first);
   });
   proto::ExchangeRecallRequest request;
-  request.set_budget_factor(budget_factor_);
+  request.set_lent_thread_count(lent_thread_count_);
   for (const auto& [collection_id, policy] : policies_) {
     std::optional<proto::RecallEstimate> estimate = policy.GetEstimate();
     if (!estimate.has_value()) continue;
@@ -87,19 +87,22 @@ Task<> RecallCollector::PollNodes() {
         *collection->GetLatestSnapshot().manifest);
   }
   size_t auditing_count = 0;
+  double idle_thread_count = 0;
   for (const auto& response : responses) {
     auditing_count += !response.ok() || response->has_pending_audits() ? 1 : 0;
     if (!response.ok()) continue;
+    if (!response->has_pending_audits())
+      idle_thread_count += response->thread_count();
     for (const proto::RecallSample& sample : response->samples()) {
       const auto found = policies_.find(sample.collection_id());
       if (found != policies_.end()) found->second.RecordSample(sample);
     }
   }
   // Any node may be the next to receive searches.
-  budget_factor_ = auditing_count == 0
-                       ? 1
-                       : static_cast<double>(responses.size()) /
-                             static_cast<double>(auditing_count);
+  lent_thread_count_ =
+      auditing_count == 0
+          ? 0
+          : idle_thread_count / static_cast<double>(auditing_count);
   for (const auto& [collection_id, collection] : registry_.GetCollections()) {
     policies_[collection_id].EvaluateSamples(
         *collection->GetLatestSnapshot().manifest);

@@ -28,7 +28,7 @@ class RecallCollector {
   ControllerContext& context_;
   const CollectionRegistry& registry_;
   std::map<CollectionId, RecallPolicy> policies_;
-  double budget_factor_ = 1;  // See ExchangeRecallRequest.
+  double lent_thread_count_ = 0;  // See ExchangeRecallRequest.
 };
 
 }  // namespace sivf

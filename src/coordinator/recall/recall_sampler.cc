@@ -6,6 +6,7 @@
 
 #include "base/async.h"
 #include "coordinator/recall/search_audit.h"
+#include "coordinator/search/fresh_search.h"
 #include "metadata/manifest.h"
 #include "metadata/probe_inputs.h"
 #include "metadata/recall_methods.h"
@@ -185,7 +186,7 @@ Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
   co_await SleepFor(loop, budget_.GetStartTime(is_suspect) - loop.GetTime());
   if (collection.IsClosed()) co_return;
   const ReadScope scope = foreground_fanout_.CreateScope(
-      collection.GetLatestSnapshot(), loop.GetTime() + kAuditTimeout);
+      SelectEarlySnapshot(collection), loop.GetTime() + kAuditTimeout);
   const proto::Manifest& manifest = *scope.snapshot.manifest;
   if (manifest.segments().empty()) co_return;
   TrialSearcher searcher(context_, scope);
@@ -225,7 +226,8 @@ RecallSampler::ExchangeRecall(proto::ExchangeRecallRequest request) {
   for (const proto::RecallEstimate& estimate : request.estimates()) {
     estimates_[estimate.collection_id()] = estimate;
   }
-  budget_factor_ = std::max(1.0, request.budget_factor());
+  lent_thread_count_ = std::max(0.0, request.lent_thread_count());
+  untaken_samples_.set_thread_count(thread_count_);
   untaken_samples_.set_has_pending_audits(!reservoirs_.empty() ||
                                           !untaken_samples_.samples().empty());
   co_return std::exchange(untaken_samples_, {});

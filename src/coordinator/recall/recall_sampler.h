@@ -52,7 +52,7 @@ class RecallSampler {
 
   // Includes the threads of the nodes that lend their budgets.
   double GetBudgetThreadCount() const {
-    return budget_factor_ * static_cast<double>(thread_count_);
+    return static_cast<double>(thread_count_) + lent_thread_count_;
   }
 
   // Returns the CPU time of the searches since the last call.
@@ -85,7 +85,7 @@ class RecallSampler {
   Semaphore running_suspect_audits_;
   Semaphore sample_bytes_;
   AuditBudget budget_;
-  double budget_factor_ = 1;
+  double lent_thread_count_ = 0;
   // Has the collections for which RunAudits is running.
   std::map<CollectionId, Reservoirs> reservoirs_;
   std::map<CollectionId, proto::RecallEstimate> estimates_;
