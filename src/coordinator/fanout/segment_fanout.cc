@@ -301,10 +301,26 @@ bool SegmentFanout::TryChargeHedge(const Attempt& attempt, MonotonicTime now) {
   // and their polling would drain the budget without sending anything.
   if (attempt.parent_index.has_value()) return true;
   if (now - attempt.start_time < unconditional_hedge_age_) {
-    return !IsCongested() && tracker_.TryChargeHedge();
+    return !IsCongested() && HasFasterHolders(attempt, now) &&
+           tracker_.TryChargeHedge();
   }
   // Under overload every request gets this old, and would be sent twice.
   return !AreOtherHoldersBacklogged(attempt) || tracker_.TryChargeHedge();
+}
+
+// A hedge to a holder that is as slow rarely wins, and lengthens the queue that
+// delays the other reads. See journal/slow-workers.md.
+bool SegmentFanout::HasFasterHolders(const Attempt& attempt,
+                                     MonotonicTime now) const {
+  const Duration overdue_time = now - attempt.start_time - attempt.work;
+  return std::ranges::all_of(
+      attempt.unretried_targets, [&](const ReadTarget& target) {
+        return std::ranges::any_of(
+            target.group->node_ids, [&](const NodeId& node_id) {
+              return node_id != attempt.node_id &&
+                     tracker_.PredictOverhead(node_id, now) <= overdue_time;
+            });
+      });
 }
 
 bool SegmentFanout::AreOtherHoldersBacklogged(const Attempt& attempt) const {

@@ -171,6 +171,34 @@ TEST_F(SegmentFanoutTest, HedgesOnlyOnceOtherWorkersHaveAnswered) {
   EXPECT_EQ(GetAskedNodes(fanout), "abcdyz");
 }
 
+TEST_F(SegmentFanoutTest, AvoidsAHolderWhoseStallHasJustBegun) {
+  tracker_.RecordRequest("a", 100us, kStart - WorkerTracker::kMinHedgeDelay);
+  ASSERT_FALSE(tracker_.GetCost("a", kStart).first);
+  EXPECT_EQ(GetAskedNodes(StartFanout({"ab"})), "b");
+}
+
+TEST_F(SegmentFanoutTest, DelaysAHedgeByTheLatencyOfASlowHolder) {
+  tracker_.RecordRequest("b", 1ms, kStart);
+  tracker_.RecordResponse("b", 1ms, 41ms, kStart);
+  const Duration overhead = tracker_.PredictOverhead("b", kStart);
+  ASSERT_GT(overhead, 20ms);
+  SegmentFanout fanout = StartFanout({"ab"});
+  fanout.HandleTimeout(kStart + overhead - WorkerTracker::kMinHedgeDelay);
+  EXPECT_EQ(GetAskedNodes(fanout), "a");
+  fanout.HandleTimeout(kStart + overhead + SegmentFanout::kMessageWork);
+  EXPECT_EQ(GetAskedNodes(fanout), "ab");
+}
+
+TEST_F(SegmentFanoutTest, HedgesToASilentHolderOnlyOnceItHasAnswered) {
+  tracker_.RecordRequest("b", 1ms, kStart - 10ms);
+  SegmentFanout fanout = StartFanout({"ab"});
+  fanout.HandleTimeout(kStart + 100ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "a");
+  tracker_.RecordResponse("b", 1ms, 120ms, kStart + 110ms);
+  fanout.HandleTimeout(kStart + 110ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "ab");
+}
+
 TEST_F(SegmentFanoutTest, HedgesBeforeDeadlineWithoutBudget) {
   while (tracker_.TryChargeHedge()) {
   }

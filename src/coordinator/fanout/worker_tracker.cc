@@ -37,23 +37,45 @@ constexpr Duration kMaxExtraHedgeAge = 40ms;
 
 }  // namespace
 
+Duration WorkerTracker::WorkerState::GetOverdueTime(MonotonicTime now) const {
+  if (outstanding_work == Duration::zero()) return Duration::zero();
+  return std::max(Duration::zero(),
+                  now - last_activity_time - outstanding_work);
+}
+
 WorkerTracker::Cost WorkerTracker::GetCost(const NodeId& node_id,
                                            MonotonicTime now) const {
   const auto found = workers_.find(node_id);
   if (found == workers_.end()) return {};
   const WorkerState& worker = found->second;
-  const Duration silence = now - worker.last_activity_time;
+  const Duration overdue_time = worker.GetOverdueTime(now);
   const bool is_unresponsive =
-      now < worker.penalty_end_time ||
-      (worker.outstanding_work > Duration::zero() &&
-       silence > worker.outstanding_work + GetHedgeDelay());
-  const Duration excess =
-      silence < GetExcessLifetime() ? worker.excess_overhead : Duration::zero();
+      now < worker.penalty_end_time || overdue_time > GetHedgeDelay();
+  const Duration excess = GetRecentExcess(worker, now);
   const Duration intolerable_excess = std::max(
       Duration::zero(), excess - (mean_overhead_ / kToleratedExcessDivisor));
+  // A stall tends to last about as long again as it already has.
+  const Duration stall_time =
+      std::max(Duration::zero(), overdue_time - mean_overhead_);
   return {is_unresponsive, worker.outstanding_work +
                                (excess / kOverheadDivisor) +
-                               intolerable_excess};
+                               intolerable_excess + stall_time};
+}
+
+Duration WorkerTracker::PredictOverhead(const NodeId& node_id,
+                                        MonotonicTime now) const {
+  const auto found = workers_.find(node_id);
+  if (found == workers_.end()) return mean_overhead_;
+  return mean_overhead_ + GetRecentExcess(found->second, now) +
+         found->second.GetOverdueTime(now);
+}
+
+std::optional<Duration> WorkerTracker::FindMeanOverhead(
+    const NodeId& node_id) const {
+  const auto found = workers_.find(node_id);
+  if (found == workers_.end()) return std::nullopt;
+  return std::max(Duration::zero(),
+                  mean_overhead_ + found->second.excess_overhead);
 }
 
 bool WorkerTracker::IsBacklogged(const NodeId& node_id,
@@ -121,6 +143,13 @@ bool WorkerTracker::HasFewWorkers() const {
 
 Duration WorkerTracker::GetExcessLifetime() const {
   return HasFewWorkers() ? kFewWorkersExcessLifetime : kExcessLifetime;
+}
+
+Duration WorkerTracker::GetRecentExcess(const WorkerState& worker,
+                                        MonotonicTime now) const {
+  return now - worker.last_activity_time < GetExcessLifetime()
+             ? worker.excess_overhead
+             : Duration::zero();
 }
 
 void WorkerTracker::RemoveIdleWorkers(MonotonicTime now) {

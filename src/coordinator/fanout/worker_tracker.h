@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 #include <string>
 #include <utility>
 
@@ -38,6 +39,12 @@ class WorkerTracker {
 
   Cost GetCost(const NodeId& node_id, MonotonicTime now) const;
 
+  // Returns the overhead that a request to the worker would have now.
+  Duration PredictOverhead(const NodeId& node_id, MonotonicTime now) const;
+
+  // Returns the mean overhead of the worker's last responses, however old.
+  std::optional<Duration> FindMeanOverhead(const NodeId& node_id) const;
+
   // Returns whether a request to the worker is outstanding, and its last
   // response had at least `min_overhead`. Always false among few workers.
   bool IsBacklogged(const NodeId& node_id, Duration min_overhead) const;
@@ -63,6 +70,10 @@ class WorkerTracker {
 
  private:
   struct WorkerState {
+    // Returns how much longer it has been silent than its outstanding work
+    // takes.
+    Duration GetOverdueTime(MonotonicTime now) const;
+
     Duration outstanding_work{};
     // How much its overhead exceeds that of all workers; may be negative.
     Duration excess_overhead{};
@@ -77,6 +88,7 @@ class WorkerTracker {
   bool HasFewWorkers() const;
 
   Duration GetExcessLifetime() const;
+  Duration GetRecentExcess(const WorkerState& worker, MonotonicTime now) const;
   void RemoveIdleWorkers(MonotonicTime now);
 
   const NodeId local_node_id_;
