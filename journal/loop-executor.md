@@ -34,7 +34,25 @@ These options were reasoned about, not built:
 
 A spare thread takes over the loop at once in a `BlockingScope`, and otherwise after 10 ms. For that it wakes up to 100 times per second while closures run, and never on an idle node.
 
-**Cost.** On a node with one thread, every message waits for the current step of a scan, which takes about a millisecond, and at most for 10 ms. Profiles show the loop's time under `sivf-query`.
+**Cost.** On such a node, every message waits for the current step of a scan, which takes about a millisecond, and at most for 10 ms. Profiles show the loop's time under `sivf-query`.
+
+## Only for workers without another role
+
+The first version applied to every node with one thread, on the guess that a millisecond per message would not matter. It does for the log and the coordinator, whose requests take several messages each.
+Three nodes with all roles, each on one core that compilers also used, served 1,500 searches/s and 230 writes/s on `embedding` 100,000 × 768. The third pair of runs was overloaded.
+
+| Executor | Searches, p50 in ms | Writes, p50 in ms |
+|---|---|---|
+| `ThreadPool` | 5.3, 10.5, 78 | 2.4, 4.0, 8.6 |
+| `LoopExecutor` | 6.0, 7.3, 11.9 | 7.3, 7.8, 10.0 |
+
+The highest rate did not differ measurably, since those nodes receive batches. They therefore keep the pool.
+
+## Cache misses
+
+In profiles of two worker machines of a cluster of 40, the largest functions on the loop were `FindSegment` and `FileCache::GetLoadedSegment`, with 0.17 to 0.44% of a machine, or roughly 12 to 30 µs per request. A scan leaves the caches and the TLB cold,
+so each step of a binary search over the manifest misses both. `FileCache::GetSnapshotSegment` now keeps its results in a hash table until the manifest or a loaded file changes.
+`ChangeSnapshot::CountChanges` took 0.09 to 0.25%, and now compares the first change before it searches.
 
 ## Packets
 
@@ -48,3 +66,10 @@ The first remains, for 23% of the responses at this rate: no socket option lengt
 
 The heartbeat timers of all connections now expire at eight times per interval, instead of at one time each. That bounds their wake-ups to 16 per second, from about 80 on a worker and 800 on a coordinator; this was computed, not measured.
 A single time would send the heartbeats of 400 connections in one burst.
+
+## What remains
+
+A request still makes one `sendmsg`, two `recv` and about five `epoll_wait` calls. In a local profile of workers, sending took 3.8% of the CPU time, sleeping 3.6% and receiving 0.9%. Only fewer messages lower the first two.
+A private queue of posted closures would save one `epoll_wait` that returns at once, and was not built.
+
+The loop of a coordinator spends 27% of its time in `sendmsg`, and by extrapolation needs 0.8 cores for 15,000 requests/s. A thread for the sockets would relieve it, but add two wake-ups to each round; more coordinators have the same effect.

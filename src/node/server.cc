@@ -79,6 +79,16 @@ absl::StatusOr<std::vector<std::string>> GetLocalEtcdUrls(
   return FindLocalEtcdUrls(options.etcd_endpoints, address);
 }
 
+// With one core, the loop cannot run beside a scan, and a separate query thread
+// only adds two wake-ups to each request. The other roles need that thread,
+// because each of their several messages per request would wait for a scan.
+// See journal/loop-executor.md.
+bool ShouldScanOnLoopThread(const ServerOptions& options) {
+  const proto::NodeRegistration& registration = options.node.registration;
+  return options.thread_count == 1 && !registration.is_coordinator() &&
+         !registration.is_log_replica() && !registration.is_controller();
+}
+
 // Once a node's tasks have started, its components cannot be destroyed.
 [[noreturn]] void ExitWithError(const absl::Status& error) {
   LogError("%s", error.message());
@@ -189,11 +199,9 @@ absl::Status RunServer(ServerOptions options) {
       return local_etcd->CheckSpareVoter();
     };
   }
-  // With one core, the loop cannot run beside a scan, and a separate query
-  // thread would only add two wake-ups to each request.
   LoopExecutor loop_executor(loop);
   std::optional<ThreadPool> query_pool;
-  if (options.thread_count > 1) {
+  if (!ShouldScanOnLoopThread(options)) {
     query_pool.emplace(kQueryThreadName, options.thread_count, kQueryNiceness);
   }
   Executor& query_executor =
