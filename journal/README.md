@@ -66,6 +66,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Waiting for the slowest worker](straggler-splitting.md): queries leave a batch that waits.
 - [Seeding the threshold](threshold-seeding.md): a first round that learns the threshold.
 - [Predicting the threshold](threshold-prediction.md): saving that round.
+- [Removed neighbors](removed-neighbors.md): checking for absent rows only near them.
 - [A tighter predicted threshold](threshold-features.md): what its slack costs, list statistics as features, and near duplicates.
 - [Forming batches in the client](client-bursts.md): why the client groups requests.
 - [Admission control](admission-control.md): refusing work that would be late.

@@ -290,6 +290,10 @@ class ProbeRule {
 
   bool IsCentral() const { return progress_.query_type == QueryType::kCentral; }
 
+  bool MayLackNeighbors() const {
+    return goal_.may_lack_rows && !progress_.has_intact_neighbors;
+  }
+
   bool IsFirstRound() const { return scanned_list_count_ == 0; }
 
   bool IsScanned(size_t rank) const {
@@ -347,7 +351,7 @@ class ProbeRule {
   // ordinary hits, unlike the rest of the sample. See
   // journal/bug-stray-rows-end-search.md.
   bool AreScannedListsEmptied(const HitEstimate& sample_estimate) const {
-    if (!goal_.may_lack_rows || goal_.has_filter ||
+    if (!MayLackNeighbors() || goal_.has_filter ||
         goal_.metric == Metric::kDot || goal_.k >= kMinSampleSize) {
       return false;
     }
@@ -372,7 +376,7 @@ class ProbeRule {
     const CheckContext context{
         .hit_count = progress_.sample_list_indexes.size(),
         .permitted_miss = goal_.permitted_miss,
-        .may_lack_rows = goal_.has_filter || goal_.may_lack_rows};
+        .may_lack_rows = goal_.has_filter || MayLackNeighbors()};
     // A list that is scanned for its long rows says nothing about the others.
     const std::vector<float> long_row_shares =
         EstimateModelLongRows(model, hit_count, progress_.sample_evidence);

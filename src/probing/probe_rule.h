@@ -92,6 +92,9 @@ struct ProbeProgress {
   // the Candidate::list_index of each, ascending.
   std::optional<ScanEvidence> sample_evidence;
   std::vector<uint32_t> sample_list_indexes;
+  // Whether the scans have shown that hardly any row as near as the sample was
+  // removed, although the collection may lack rows.
+  bool has_intact_neighbors = false;
   QueryType query_type = QueryType::kOrdinary;  // That of the last decision.
 };
 

@@ -121,6 +121,8 @@ bool IsWellFormed(const proto::ScanResults& results, size_t query_count) {
   const auto& counts = results.candidate_counts();
   return std::cmp_equal(counts.size(), query_count) &&
          results.scanned_row_counts_size() == counts.size() &&
+         results.removed_keys_size() == results.removed_key_queries_size() &&
+         std::ranges::is_sorted(results.removed_key_queries()) &&
          std::cmp_equal(
              std::accumulate(counts.begin(), counts.end(), size_t{0}),
              results.candidates().ids_size());
@@ -137,6 +139,13 @@ void RecordResults(const proto::ScanResults& results,
       first_candidate, results.candidate_counts(position));
   matches.candidates.insert(matches.candidates.end(), candidates.begin(),
                             candidates.end());
+  const auto& removed_queries = results.removed_key_queries();
+  const auto [begin, end] = std::ranges::equal_range(
+      removed_queries, static_cast<uint32_t>(position));
+  for (auto query = begin; query != end; ++query) {
+    matches.removed_keys.Offer(results.removed_keys(
+        static_cast<int>(query - removed_queries.begin())));
+  }
   if (results.attribute_records().empty()) return;
   for (size_t index = first_candidate;
        const Candidate& candidate : candidates) {
@@ -236,6 +245,9 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
   if (options.only_attribute_name.has_value()) {
     scan.set_only_attribute_name(*options.only_attribute_name);
   }
+  scan.set_includes_removed_keys(round_.setup.rule.has_value() &&
+                                 round_.setup.rule->reads_removed_keys &&
+                                 !round_.is_exact);
   scan.set_is_calibration(options.is_calibration);
   scan.set_is_background(options.is_background);
   if (!options.compiled_filter.empty())

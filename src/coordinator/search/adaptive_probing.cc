@@ -51,6 +51,13 @@ ProbeDecision AdaptiveProbing::ApplyRule(const ModelRankings& rankings,
   SortByKey(matches.candidates);
   progress_.RecordCandidates(matches.candidates, setup_->goal.k);
   progress_.match_count = matches.scanned_row_count;
+  const size_t sample_size = GetSampleSize(setup_->goal.k);
+  progress_.has_intact_neighbors =
+      setup_->reads_removed_keys &&
+      matches.removed_keys.GetThreshold() >=
+          (matches.candidates.size() < sample_size
+               ? kNoMaxKey
+               : matches.candidates[sample_size - 1].key);
   return DecideProbes(rankings.rankings, setup_->statistics, setup_->goal,
                       progress_);
 }

@@ -21,6 +21,9 @@ struct ProbeRuleSetup {
   std::vector<ListStatistics> statistics;  // Per model.
   ProbeGoal goal;
   size_t first_depth = 0;
+  // Whether the segments still store the rows that `goal` may lack, so that the
+  // workers can report those near each query.
+  bool reads_removed_keys = false;
 };
 
 // One query's ranking of each of `models`.

@@ -22,6 +22,24 @@ SegmentRowCounts CountSegmentRows(const Snapshot& snapshot) {
               std::min(snapshot.index, totals.min_base_index))};
 }
 
+// Returns whether the rows that were ever added may exceed `row_count` less
+// `change_count` by as many as a mean list holds.
+bool MayLackOneList(const proto::Manifest& manifest, uint64_t row_count,
+                    uint64_t change_count) {
+  uint64_t list_count = 1;
+  uint64_t total_row_count = manifest.added_row_count();
+  for (const proto::ModelInfo& model : manifest.models()) {
+    if (model.has_imported_centroids() || model.trained_row_count() == 0 ||
+        !model.has_complete_row_history()) {
+      return true;
+    }
+    list_count = std::max<uint64_t>(list_count, model.list_count());
+    // A restore by an older release has not marked the model.
+    total_row_count = std::max(total_row_count, model.trained_row_count());
+  }
+  return total_row_count + change_count >= row_count + (row_count / list_count);
+}
+
 }  // namespace
 
 // Charges the changes to each segment, and then once to all of them. Either
@@ -45,21 +63,15 @@ bool MayHaveFewLiveRows(const Snapshot& snapshot) {
 bool MayHaveRemovedRows(const Snapshot& snapshot) {
   // A delete by filter may kill any number of rows.
   if (snapshot.edits.GetLoadAfter(0).delete_count > 0) return true;
-  const proto::Manifest& manifest = *snapshot.manifest;
   const SegmentRowCounts counts = CountSegmentRows(snapshot);
-  uint64_t list_count = 1;
-  uint64_t total_row_count = manifest.added_row_count();
-  for (const proto::ModelInfo& model : manifest.models()) {
-    if (model.has_imported_centroids() || model.trained_row_count() == 0 ||
-        !model.has_complete_row_history()) {
-      return true;
-    }
-    list_count = std::max<uint64_t>(list_count, model.list_count());
-    // A restore by an older release has not marked the model.
-    total_row_count = std::max(total_row_count, model.trained_row_count());
-  }
-  return total_row_count + counts.change_count >=
-         counts.unmarked_count + (counts.unmarked_count / list_count);
+  return MayLackOneList(*snapshot.manifest, counts.unmarked_count,
+                        counts.change_count);
+}
+
+bool MayHavePurgedRows(const Snapshot& snapshot) {
+  return MayLackOneList(*snapshot.manifest,
+                        GetSegmentTotals(snapshot.manifest).row_count,
+                        /*change_count=*/0);
 }
 
 }  // namespace sivf

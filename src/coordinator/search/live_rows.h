@@ -15,4 +15,8 @@ bool MayHaveFewLiveRows(const Snapshot& snapshot);
 // and old releases left no record of some removals.
 bool MayHaveRemovedRows(const Snapshot& snapshot);
 
+// The same for the removed rows that no segment stores any longer, so that no
+// scan can find them.
+bool MayHavePurgedRows(const Snapshot& snapshot);
+
 }  // namespace sivf

@@ -282,7 +282,9 @@ bool QueryPlan::RemoveChangedRows(absl::FunctionRef<bool(RowId)> has_changed) {
   matches_.KeepLowest(setup_->GetCandidateCount());
   const bool were_removed =
       std::erase_if(matches_.candidates, [&](const Candidate& row) {
-        return has_changed(row.id);
+        if (!has_changed(row.id)) return false;
+        matches_.removed_keys.Offer(row.key);
+        return true;
       }) > 0;
   if (!matches_.missing_segment_ids.empty()) return true;
   if (were_removed && matches_.candidates.size() < setup_->GetDecisiveCount()) {

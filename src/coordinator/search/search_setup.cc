@@ -97,6 +97,9 @@ ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
   // The levels must suffice without the further lists that this causes.
   rule.goal.may_lack_rows =
       !setup.options.is_calibration && MayHaveRemovedRows(snapshot);
+  rule.reads_removed_keys = rule.goal.may_lack_rows && !rule.goal.has_filter &&
+                            !setup.options.is_exact &&
+                            !MayHavePurgedRows(snapshot);
   for (const auto& model : rule.models) {
     rule.statistics.push_back(
         GetListStatistics(manifest, setup.layout, *model));

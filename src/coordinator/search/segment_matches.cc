@@ -18,6 +18,7 @@ void AppendElements(std::vector<T> source, std::vector<T>& destination) {
 void SegmentMatches::AddRound(SegmentMatches round) {
   AppendElements(std::move(round.candidates), candidates);
   AppendElements(std::move(round.attribute_records), attribute_records);
+  removed_keys.Merge(round.removed_keys);
   scanned_row_count += round.scanned_row_count;
   routing_count += round.routing_count;
   std::erase_if(round.asked_node_ids, [&](const NodeId& node_id) {

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "base/types.h"
+#include "kernels/removed_row_keys.h"
 #include "kernels/top_k.h"
 
 namespace sivf {
@@ -33,6 +34,8 @@ struct SegmentMatches {
   double requested_max_key = kNoMaxKey;
   std::vector<Candidate> candidates;  // Of distinct rows, in any order.
   std::vector<std::pair<RowId, std::string>> attribute_records;  // On request.
+  // On request. Those below the key of any of the lowest candidates are exact.
+  RemovedRowKeys removed_keys;
   // The rows that the workers compared to find the candidates.
   uint64_t scanned_row_count = 0;
   uint32_t routing_count = 0;

@@ -63,16 +63,19 @@ void ExactScan::ScanList(uint32_t list_index) {
     query->scanned_row_count += row_count;
     query->read_row_count += row_count;
   }
+  const bool reads_removed_rows = std::ranges::any_of(
+      list_queries_,
+      [](const ScanQuery* query) { return query->removed_keys.has_value(); });
   if (list_queries_.size() < kMinScreenedQueryCount ||
-      row_count < kMinScreenedRowCount) {
-    MeasureRows(list_index);
+      row_count < kMinScreenedRowCount || reads_removed_rows) {
+    MeasureRows(list_index, reads_removed_rows);
   } else {
     ScreenRows(list_index, row_count);
   }
 }
 
 template <typename Body>
-void ExactScan::ForEachRow(const Body& body) {
+void ExactScan::ForEachRow(bool reads_removed_rows, const Body& body) {
   const RowFilter& filter = segments_.GetFilter();
   for (const ListRun& run : runs_) {
     for (RowPosition begin = run.GetBegin(); begin < run.GetEnd();
@@ -85,7 +88,10 @@ void ExactScan::ForEachRow(const Body& body) {
            bits != 0; bits &= bits - 1) {
         const RowLocation location = {run.segment_index,
                                       begin + std::countr_zero(bits)};
-        if (!filter.MayBeLive(run.segment_index, location.position)) continue;
+        if (!reads_removed_rows &&
+            !filter.MayBeLive(run.segment_index, location.position)) {
+          continue;
+        }
         const std::optional<Segment::Row> row = reader_.ReadRow(location);
         if (!row.has_value()) return;
         body(location, *row);
@@ -94,19 +100,24 @@ void ExactScan::ForEachRow(const Body& body) {
   }
 }
 
-void ExactScan::MeasureRows(uint32_t list_index) {
+void ExactScan::MeasureRows(uint32_t list_index, bool reads_removed_rows) {
   const Metric metric = GetMetric();
   const RowFilter& filter = segments_.GetFilter();
-  ForEachRow([&](RowLocation location, const Segment::Row& row) {
-    for (const ScanQuery* query : list_queries_) {
-      const double distance =
-          ComputeDistance(metric, query->vector, row.vector);
-      if (distance <= query->result->GetThreshold() &&
-          filter.IsLive(location.segment_index, location.position, row.id)) {
-        query->result->Offer({distance, distance, row.id, list_index});
-      }
-    }
-  });
+  ForEachRow(
+      reads_removed_rows, [&](RowLocation location, const Segment::Row& row) {
+        const auto [segment_index, position] = location;
+        for (ScanQuery* query : list_queries_) {
+          const double distance =
+              ComputeDistance(metric, query->vector, row.vector);
+          if (distance > query->result->GetThreshold()) continue;
+          if (filter.MayBeLive(segment_index, position) &&
+              filter.IsLive(segment_index, position, row.id)) {
+            query->result->Offer({distance, distance, row.id, list_index});
+          } else {
+            query->RecordRemovedRow(distance);
+          }
+        }
+      });
 }
 
 void ExactScan::ScreenRows(uint32_t list_index, size_t row_count) {
@@ -141,11 +152,12 @@ void ExactScan::ScreenRows(uint32_t list_index, size_t row_count) {
     chunk.values.clear();
     locations.clear();
   };
-  ForEachRow([&](RowLocation location, const Segment::Row& row) {
-    chunk.AppendRow(row.id, row.vector);
-    locations.push_back(location);
-    if (locations.size() == chunk_row_count) screen_chunk();
-  });
+  ForEachRow(/*reads_removed_rows=*/false,
+             [&](RowLocation location, const Segment::Row& row) {
+               chunk.AppendRow(row.id, row.vector);
+               locations.push_back(location);
+               if (locations.size() == chunk_row_count) screen_chunk();
+             });
   if (!locations.empty()) screen_chunk();
   for (size_t i = 0; i < results.size(); ++i) {
     for (Candidate& candidate : results[i].GetCandidates()) {

@@ -31,12 +31,13 @@ class ExactScan {
 
   // These three work on `runs_` and `list_queries_`.
   void ScanList(uint32_t list_index);
-  void MeasureRows(uint32_t list_index);
+  void MeasureRows(uint32_t list_index, bool reads_removed_rows);
   void ScreenRows(uint32_t list_index, size_t row_count);
 
-  // Calls `body(location, row)` for each row of `runs_` that may be live.
+  // Calls `body(location, row)` for each row of `runs_` that may be live,
+  // or with `reads_removed_rows` for all.
   template <typename Body>
-  void ForEachRow(const Body& body);
+  void ForEachRow(bool reads_removed_rows, const Body& body);
 
   Metric GetMetric() const {
     return segments_.GetSegment(0).GetModel().GetMetric();

@@ -123,7 +123,7 @@ void QuantizedScan::OfferEqualRows(uint64_t hash, ScanQuery& query) {
           OfferRow({location,
                     {distance, distance, row->id,
                      options_.first_list_index + list_id}},
-                   *query.result);
+                   query);
         });
   }
 }
@@ -137,7 +137,9 @@ void QuantizedScan::RerankCandidates(std::span<const CodeCandidate> candidates,
     const RowLocation location = {runs_[candidate.list_index].segment_index,
                                   candidate.position};
     if ((filter.MayBeLive(location.segment_index, location.position) ||
-         !FindDuplicates(location).empty()) &&
+         !FindDuplicates(location).empty() ||
+         (query.removed_keys.has_value() &&
+          candidate.bound < query.removed_keys->GetThreshold())) &&
         std::ranges::find(equal_rows_, location) == equal_rows_.end()) {
       locations_.push_back(location);
       candidates_.push_back(candidate);
@@ -155,16 +157,19 @@ void QuantizedScan::RerankCandidates(std::span<const CodeCandidate> candidates,
                               options_.first_list_index +
                                   lists_[candidates_[i].list_index].list_id}});
   }
-  for (const PassingRow& row : passing_rows_) OfferRow(row, *query.result);
+  for (const PassingRow& row : passing_rows_) OfferRow(row, query);
 }
 
-void QuantizedScan::OfferRow(const PassingRow& row, TopK& result) {
+void QuantizedScan::OfferRow(const PassingRow& row, ScanQuery& query) {
+  TopK& result = *query.result;
   if (row.candidate.key > result.GetThreshold()) return;
   const RowFilter& filter = segments_.GetFilter();
   const auto [segment_index, original] = row.location;
   if (filter.MayBeLive(segment_index, original) &&
       filter.IsLive(segment_index, original, row.candidate.id)) {
     result.Offer(row.candidate);
+  } else {
+    query.RecordRemovedRow(row.candidate.key);
   }
   for (const DuplicateRun& run : FindDuplicates(row.location)) {
     Candidate duplicate = row.candidate;
@@ -172,13 +177,18 @@ void QuantizedScan::OfferRow(const PassingRow& row, TopK& result) {
     size_t live_count = 0;
     for (RowPosition position = run.begin;
          position < run.end && live_count < result.GetK(); ++position) {
-      if (!filter.MayBeLive(segment_index, position)) continue;
-      const auto id = segments_.GetSegment(segment_index).GetRowId(position);
-      if (!id.ok()) return reader_.ReportCorruption({segment_index, position});
-      if (!filter.IsLive(segment_index, position, *id)) continue;
-      duplicate.id = *id;
-      result.Offer(duplicate);
-      ++live_count;
+      if (filter.MayBeLive(segment_index, position)) {
+        const auto id = segments_.GetSegment(segment_index).GetRowId(position);
+        if (!id.ok())
+          return reader_.ReportCorruption({segment_index, position});
+        if (filter.IsLive(segment_index, position, *id)) {
+          duplicate.id = *id;
+          result.Offer(duplicate);
+          ++live_count;
+          continue;
+        }
+      }
+      query.RecordRemovedRow(duplicate.key);
     }
   }
 }

@@ -44,8 +44,8 @@ class QuantizedScan {
   void RerankCandidates(std::span<const CodeCandidate> candidates,
                         ScanQuery& query);
 
-  // Offers the live ones among `row` and its duplicates.
-  void OfferRow(const PassingRow& row, TopK& result);
+  // Offers `row` and its duplicates to the query's result or removed keys.
+  void OfferRow(const PassingRow& row, ScanQuery& query);
 
   std::span<const DuplicateRun> FindDuplicates(RowLocation location) const;
 

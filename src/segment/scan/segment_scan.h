@@ -1,10 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 
 #include "base/status.h"
 #include "codec/scan_margins.h"
+#include "kernels/removed_row_keys.h"
 #include "kernels/top_k.h"
 #include "segment/format/segment.h"
 
@@ -24,7 +26,7 @@ class RowFilter {
   virtual ~RowFilter() = default;
 
   // Returns false if the position alone shows that the row is not live. Such a
-  // row need not be read.
+  // row is read only for ScanQuery::removed_keys.
   virtual bool MayBeLive(size_t /*segment_index*/,
                          RowPosition /*position*/) const {
     return true;
@@ -50,6 +52,10 @@ struct ScanOptions {
 };
 
 struct ScanQuery {
+  void RecordRemovedRow(double key) {
+    if (removed_keys.has_value()) removed_keys->Offer(key);
+  }
+
   std::span<const float> vector;
   // Distinct lists of the segments' model. Nearest first is fastest.
   std::span<const ListId> list_ids;
@@ -63,6 +69,9 @@ struct ScanQuery {
   // If not null, `vector` as prepared for a codec that still exists. That saves
   // time in the segments of this codec, and changes no result.
   const PreparedQuery* prepared = nullptr;
+  // If present, receives the keys of the rows that are not live, at least up to
+  // the final threshold of `result`. Requires a RowFilter without masks.
+  std::optional<RemovedRowKeys> removed_keys;
 };
 
 // Scans the probed lists of `segments`, which all have one fingerprint, on the

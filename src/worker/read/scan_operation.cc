@@ -36,8 +36,8 @@ constexpr uint64_t kMinShardBytes = uint64_t{16} << 20;
 constexpr uint64_t kMaxQueriesPerStep = 64;
 constexpr uint64_t kMaxQuantizedQueriesPerStep = 4;
 
-// Covers a query's three counters in the response.
-constexpr uint64_t kResultBytesPerQuery = 24;
+// Covers a query's three counters and its removed keys in the response.
+constexpr uint64_t kResultBytesPerQuery = 24 + (12 * RemovedRowKeys::kMaxCount);
 
 const Fingerprint& GetVerifiedFingerprint(const LiveSegment& segment) {
   return segment.segment->GetModel().GetFingerprint();
@@ -318,6 +318,9 @@ Task<absl::Status> ScanOperation::ScanShard(Shard& shard) {
         {.vector = queries_.GetRow(shard.queries.begin + index),
          .result = &shard.results[index],
          .margins = margins_[shard.queries.begin + index]});
+    if (request_.includes_removed_keys() && matchers_.empty()) {
+      shard.scans.back().removed_keys.emplace();
+    }
   }
   TimeSlice slice(read_);
   std::vector<PreparedQuery> prepared;
@@ -491,6 +494,15 @@ absl::StatusOr<proto::ScanResults> ScanOperation::MergeShards() {
              std::move(shard.results[query]).TakeSorted()) {
           merged.Offer(candidate);
         }
+      }
+      RemovedRowKeys removed_keys;
+      for (const Shard& shard : shards) {
+        removed_keys.Merge(
+            shard.scans[query].removed_keys.value_or(RemovedRowKeys()));
+      }
+      for (const double key : removed_keys.GetKeys()) {
+        results.add_removed_keys(key);
+        results.add_removed_key_queries(results.candidate_counts_size());
       }
       const std::vector<Candidate> candidates = std::move(merged).TakeSorted();
       results.add_candidate_counts(candidates.size());
