@@ -23,8 +23,9 @@ constexpr size_t kSpareCount = 64;
 constexpr size_t kPrefetchRecordCount = 16;
 constexpr size_t kLineWordCount = kCacheLineByteCount / sizeof(uint32_t);
 constexpr size_t kPrefetchCenterCount = 4;
-// A wide scan refines several 100,000 rows at once. This many take under 1 ms.
-constexpr size_t kRowsPerYield = 4096;
+// A wide scan refines several 100,000 rows at once. The prefetched records of
+// this many stay in the L2 cache.
+constexpr size_t kRefinementBatchSize = 1024;
 
 // The first round of Advance expands this many local lists, and this many fine
 // lists more than its rank. Each further round expands 4 times as many.
@@ -528,10 +529,17 @@ size_t CodeScan::SelectRowSlots(size_t first_block, float limit) {
 
 void CodeScan::RefineRows(size_t first_block, float limit) {
   const size_t count = SelectRowSlots(first_block, limit);
-  if (count == 0) return;
+  work_.refinement_count += count;
+  for (size_t i = 0; i < count; i += kRefinementBatchSize) {
+    ThreadPool::YieldCore();
+    RefineBatch({&row_slots_[i], std::min(kRefinementBatchSize, count - i)});
+  }
+}
+
+void CodeScan::RefineBatch(std::span<const uint32_t> slots) {
+  const size_t count = slots.size();
   const size_t first = refined_count_;
   refined_count_ += count;
-  work_.refinement_count += count;
   ReserveElements(refined_slots_, refined_count_);
   ReserveElements(records_, refined_count_);
   for (auto* values : {&parent_scores_, &estimates_, &bounds_}) {
@@ -539,8 +547,7 @@ void CodeScan::RefineRows(size_t first_block, float limit) {
   }
   const size_t word_count = query_->codec_->GetSizes().refinement_word_count;
   for (size_t i = 0; i < count; ++i) {
-    if (i % kRowsPerYield == 0) ThreadPool::YieldCore();
-    const uint32_t slot = row_slots_[i];
+    const uint32_t slot = slots[i];
     const Block& block = rows_.blocks[slot / kBlockCodeCount];
     const uint32_t* const record =
         sections_[block.parent.list_index].refinements +
@@ -569,7 +576,6 @@ void CodeScan::ApplyRefinements(size_t first) {
     constexpr size_t kFactorCount = CodeSizes::kRefinementFactorCount;
     const auto refine_rows = [&](auto word_count) SIVF_INLINE_LAMBDA {
       for (size_t i = first; i < refined_count_; i += kBlockCodeCount) {
-        if ((i - first) % kRowsPerYield == 0) ThreadPool::YieldCore();
         for (size_t j = 0; j < kBlockCodeCount; ++j) {
           for (size_t w = 0; w < word_count; w += kLineWordCount) {
             __builtin_prefetch(records_[i + j + kPrefetchRecordCount] + w);

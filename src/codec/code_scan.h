@@ -143,6 +143,7 @@ class CodeScan {
   void RefineRows(size_t first_block, float limit);
   // Writes those rows to `row_slots_`, and returns their count.
   size_t SelectRowSlots(size_t first_block, float limit);
+  void RefineBatch(std::span<const uint32_t> slots);
   void ApplyRefinements(size_t first);
 
   // Writes to `slots_` the indexes of the `bounds` up to `limit`, and returns
