@@ -1,13 +1,14 @@
-// Segments of the catalog dataset on disk, for benchmarks. Errors abort.
+// Segments of a synthetic dataset on disk, for benchmarks. Errors abort.
 
 #pragma once
 
 #include <filesystem>
 #include <memory>
+#include <string>
 
 #include "base/thread_pool.h"
 #include "bench/engine/benchmark_support.h"
-#include "datasets/catalog.h"
+#include "datasets/synthetic_dataset.h"
 #include "routing/kmeans.h"
 
 namespace sivf {
@@ -21,13 +22,16 @@ struct CatalogShape {
   bool has_list_ranges = false;
   // Further segments, which span all lists with 1, 3, 9 and so on rows each.
   size_t flushed_segment_count = 0;
+  std::string dataset_name = "catalog";
+  bool has_trained_codec = false;
 };
 
 class CatalogSegments {
  public:
   // Reuses the files in `directory` if there are any.
   CatalogSegments(const CatalogShape& shape, const Path& directory)
-      : catalog_(shape.dimension, kSeed),
+      : dataset_(CreateDataset({shape.dataset_name, shape.dimension, kSeed})
+                     .value()),
         model_(LoadOrBuildFiles(shape, directory)),
         segments_(model_, shape.segment_count + shape.flushed_segment_count,
                   directory) {}
@@ -44,7 +48,7 @@ class CatalogSegments {
   }
 
   RowBatch GenerateQueries(size_t count) const {
-    return catalog_.GenerateRows(CatalogDataset::kFirstQueryId, count);
+    return dataset_->GenerateRows(SyntheticDataset::kFirstQueryId, count);
   }
 
  private:
@@ -67,12 +71,18 @@ class CatalogSegments {
   void BuildFiles(const CatalogShape& shape, const Path& directory) const {
     ThreadPool pool("build", kBuildThreadCount);
     const RowBatch sample =
-        catalog_.GenerateRows(0, kTrainingRowsPerList * shape.list_count);
-    const auto model = TrainRoutingModel(Metric::kL2, sample.GetVectors(),
-                                         shape.list_count, kSeed, pool)
-                           .value();
+        dataset_->GenerateRows(0, kTrainingRowsPerList * shape.list_count);
+    auto model = TrainRoutingModel(Metric::kL2, sample.GetVectors(),
+                                   shape.list_count, kSeed, pool)
+                     .value();
+    if (shape.has_trained_codec) {
+      model = RoutingModel::Parse(
+                  model->SerializeWithTrainedCodec(sample.GetVectors(), pool),
+                  model->GetFingerprint())
+                  .value();
+    }
     if (shape.has_list_ranges) {
-      const RowBatch rows = catalog_.GenerateRows(0, shape.row_count);
+      const RowBatch rows = dataset_->GenerateRows(0, shape.row_count);
       WriteListRanges(*model, rows.GetVectors(),
                       model->AssignLists(rows.GetVectors()),
                       shape.segment_count, pool, directory);
@@ -80,21 +90,22 @@ class CatalogSegments {
       const size_t row_count = shape.row_count / shape.segment_count;
       for (size_t i = 0; i < shape.segment_count; ++i) {
         WriteNumberedSegment(*model,
-                             catalog_.GenerateRows(i * row_count, row_count),
+                             dataset_->GenerateRows(i * row_count, row_count),
                              {}, pool, directory, i);
       }
     }
     for (size_t i = 0, row_count = shape.list_count;
          i < shape.flushed_segment_count; ++i, row_count *= 3) {
       WriteNumberedSegment(
-          *model, catalog_.GenerateRows(shape.row_count + row_count, row_count),
-          {}, pool, directory, shape.segment_count + i);
+          *model,
+          dataset_->GenerateRows(shape.row_count + row_count, row_count), {},
+          pool, directory, shape.segment_count + i);
     }
     WriteFile(directory / "fingerprint", model->GetFingerprint());
     WriteFile(directory / "model", model->Serialize());
   }
 
-  const CatalogDataset catalog_;
+  const std::unique_ptr<const SyntheticDataset> dataset_;
   const std::shared_ptr<const RoutingModel> model_;
   const SegmentSet segments_;
 };

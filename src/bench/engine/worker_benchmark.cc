@@ -1,10 +1,11 @@
 // Measures the scans of one worker of a large cluster, on one core. A request
-// has a few queries, each with a threshold and a few of its lists. Those lie in
-// large segments and in several small, recently flushed ones, and are uncached.
+// has one query, with a threshold and a few of its lists. Those lie in large
+// segments and in several small, recently flushed ones, and are not in the
+// CPU's caches. The argument of each benchmark is the list margin.
 //
 // Usage: worker_benchmark DIRECTORY
 //
-// The segments take 6 GB in DIRECTORY, and are reused by later runs. Google
+// The segments take 3 GB in DIRECTORY, and are reused by later runs. Google
 // Benchmark's flags apply.
 
 #include <benchmark/benchmark.h>
@@ -23,22 +24,25 @@
 namespace sivf {
 namespace {
 
-// The lists are as long as 65,536 lists of 300,000,000 rows.
-constexpr CatalogShape kShape = {.row_count = 9'400'000,
-                                 .dimension = 128,
-                                 .list_count = 2048,
-                                 .segment_count = 10,
-                                 .has_list_ranges = true,
-                                 .flushed_segment_count = 4};
+// One of 400 workers, with two copies of 300,000,000 rows in 17,321 lists.
+CatalogShape GetShape() {
+  return {.row_count = 1'500'000,
+          .dimension = 768,
+          .list_count = 88,
+          .segment_count = 12,
+          .has_list_ranges = true,
+          .flushed_segment_count = 4,
+          .dataset_name = "embedding",
+          .has_trained_codec = true};
+}
+
 constexpr size_t kResultCount = 50;
 constexpr size_t kQueryCount = 1000;
-constexpr size_t kWorkersPerQuery = 15;
-constexpr size_t kListsPerWorker = 4;
-constexpr size_t kQueriesPerRequest = 4;
-// The seed round yields about the key of this rank.
-constexpr size_t kSeedRank = 100;
+// A request then reads about as many stored rows as on that cluster.
+constexpr size_t kWorkersPerQuery = 4;
+constexpr size_t kListsPerWorker = 5;
 // Other work between two requests replaces the contents of the L2 cache.
-constexpr size_t kEvictingByteCount = size_t{2} << 20;
+constexpr size_t kEvictingByteCount = size_t{4} << 20;
 
 // The lists of one query on one worker.
 struct WorkerQuery {
@@ -52,15 +56,13 @@ std::vector<WorkerQuery> DivideQueries(const CatalogSegments& segments,
   constexpr size_t kProbeCount = kWorkersPerQuery * kListsPerWorker;
   const std::vector<ListId> list_ids =
       segments.GetModel().SelectLists(queries, kProbeCount);
-  std::vector<TopK> seeds(kQueryCount, TopK(kSeedRank));
+  std::vector<TopK> results(kQueryCount, TopK(kResultCount));
   ScanAllRows(segments.GetSegments(), queries, list_ids, Precision::kQuantized,
-              seeds);
+              results);
   std::vector<WorkerQuery> parts;
   for (size_t query = 0; query < kQueryCount; ++query) {
     for (size_t worker = 0; worker < kWorkersPerQuery; ++worker) {
-      // The worker of the nearest list runs the seed round.
-      parts.push_back(
-          {query, (worker == 0 ? TopK(1) : seeds[query]).GetThreshold()});
+      parts.push_back({query, results[query].GetThreshold()});
       for (size_t i = worker; i < kProbeCount; i += kWorkersPerQuery) {
         parts.back().list_ids.push_back(list_ids[query * kProbeCount + i]);
       }
@@ -73,37 +75,31 @@ std::vector<WorkerQuery> DivideQueries(const CatalogSegments& segments,
 void MeasureRequests(benchmark::State& state, const CatalogSegments& segments,
                      MatrixView queries, std::span<const WorkerQuery> parts) {
   std::vector<char> other_data(kEvictingByteCount);
+  const ScanMargins margins = {.list = static_cast<float>(state.range(0))};
   size_t next_part = 0;
+  uint64_t read_row_count = 0;
   for (auto _ : state) {
     for (size_t i = 0; i < other_data.size(); i += kCacheLineByteCount) {
       benchmark::DoNotOptimize(++other_data[i]);
     }
-    RowBatch vectors = {.dimension = kShape.dimension};
-    std::vector<ListId> list_ids;
-    std::vector<TopK> results;
-    for (size_t i = 0; i < kQueriesPerRequest; ++i) {
-      const WorkerQuery& part = parts[next_part++ % parts.size()];
-      vectors.AppendRow(i, queries.GetRow(part.query_index));
-      list_ids.insert(list_ids.end(), part.list_ids.begin(),
-                      part.list_ids.end());
-      results.emplace_back(kResultCount, part.max_key);
-    }
+    const WorkerQuery& part = parts[next_part++ % parts.size()];
+    TopK result(kResultCount, part.max_key);
     const auto start = std::chrono::steady_clock::now();
-    ScanAllRows(segments.GetSegments(), vectors.GetVectors(), list_ids,
-                Precision::kQuantized, results);
+    read_row_count +=
+        ScanAllRows(segments.GetSegments(),
+                    queries.GetRows(part.query_index, 1), part.list_ids,
+                    Precision::kQuantized, {&result, 1}, {&margins, 1})
+            .read;
     state.SetIterationTime(
         std::chrono::duration<double>(std::chrono::steady_clock::now() - start)
             .count());
   }
-  // Of a query on all its workers.
-  state.counters["query_time"] = {
-      static_cast<double>(state.iterations() * kQueriesPerRequest) /
-          kWorkersPerQuery,
-      benchmark::Counter::kIsRate | benchmark::Counter::kInvert};
+  state.counters["read_rows"] = {static_cast<double>(read_row_count),
+                                 benchmark::Counter::kAvgIterations};
 }
 
 void RunBenchmarks(const Path& directory) {
-  const CatalogSegments segments(kShape, directory);
+  const CatalogSegments segments(GetShape(), directory);
   const RowBatch queries = segments.GenerateQueries(kQueryCount);
   const std::vector<WorkerQuery> parts =
       DivideQueries(segments, queries.GetVectors());
@@ -115,7 +111,9 @@ void RunBenchmarks(const Path& directory) {
           SetInstructionSet(set);
           MeasureRequests(state, segments, queries.GetVectors(), parts);
         })
-        ->Iterations(4 * parts.size() / kQueriesPerRequest)
+        ->Arg(1)
+        ->Arg(2)
+        ->Iterations(2 * parts.size())
         ->UseManualTime()
         ->Unit(benchmark::kMicrosecond);
   }
