@@ -46,3 +46,20 @@ From an empty page cache, 4,000 requests in about 5 s, in three alternating runs
 In another run, the following three rounds of those requests took 411, 368 and 413 µs, and read nothing from the disk. Without the loader, only repeated queries get there.
 
 The development machine evicted no mapped page in 7 minutes, so it cannot show how well the touches prevent evictions.
+
+On 40 machines with two workers and 3M stored rows each, at 1,200 searches per second, a machine had 1,255 disk reads per second before. With the loader, among other changes, it had 13 in the first trial
+of 25 s, in which the loader took 0.02 cores, and none in the next three. The kernel's share of the query threads fell from 24 and 31% to 11 and 12% on two machines, although these threads now also ran the event loop.
+
+## Rows that exceed the memory still cost 13 µs each
+
+Batches of 30 uncached records of 1,548 bytes, as CPU µs per record in three runs. The thread slept between the batches.
+
+| Method | µs |
+|---|---|
+| **`mincore` and `madvise` per row, then the mapping** | 13.5, 12.9, 13.3 |
+| Without `mincore` | 11.3, 12.7, 12.8 |
+| One `process_madvise` | 10.8, 11.7, 11.5 |
+| io_uring, buffered | 9.4, 9.1, 9.2 |
+| io_uring, `O_DIRECT` | 5.1, 3.9, 5.7 |
+
+As in [the earlier measurement](disk-reads.md), only direct reads gain a factor, and they need descriptors and a row cache for skewed traffic. With 3B rows on 400 workers, they would save about 8 µs for each of several hundred rows per query. They were not built.

@@ -6,7 +6,7 @@
 
 A test program repeated such requests on one core: 1.5M `embedding` rows of 768 components in 88 lists, the key of rank 50 among 20 lists as the threshold, and a pass over 4 MiB
 between requests. The machine was a Zen 4 virtual machine at a load of 40 to 65 on 32 cores. Its speed varied by 30%, so the compared programs ran at once on one core.
-Every change keeps the results' bits, which a hash of all hits confirmed.
+Every change keeps the results' bits, which a hash of all hits confirmed. `worker_benchmark` now has this workload, under `l2` instead of `cosine`, and with four small segments more.
 
 ## Roofline
 
@@ -50,12 +50,19 @@ Times are relative to the code before, with the margins 2 and 1. Each row includ
 `segment_benchmark` with 1M × 128 in 1,000 lists took 0.91 to 0.95 of its time, and 0.96 to 0.98 with AVX2, in two runs.
 A scan with a filter keeps its growing rounds, since few matches in the first say nothing about the threshold.
 
+## Wide scans
+
+On 40 machines, audits spent over half of their time on refinements. The scan prefetched all selected records before it used the first, and so loaded them twice.
+It now works in batches of 1,024. With the margins 4, 4 and 3, a request took 2,617, 2,155 and 1,974 µs before, and 1,639, 1,575 and 1,438 after. Batches of 64 or 256 were equal, and so were default requests.
+
 ## No gain
 
 - Discarding blocks without a branch, by advancing the output index: 1.04. The next block's stores then wait for the whole chain.
 - Chunks of 32 blocks in the L1 cache, with one pass for the sums and one for the bounds: 1.02. **Wrong guess:** that the 140 bytes of scratch memory per block were the cost. It was the instructions.
 - Interleaving 4 or 16 address ranges: 1.03 to 1.09, although the loop of only loads gained a third from it. Descending addresses: 1.01.
 - Prefetching a refinement record as soon as its row passes: 1.02.
+- Prefetching refinement records between the table lookups of earlier ones: 1.00, and 1.02 in a wide scan.
+- Prefetching all stored rows of a batch to the L2 cache first: 1.00.
 - Prefetching the centers or the axes to the L2 cache: 1.00.
 
 ## Not built
