@@ -53,6 +53,7 @@ The highest rate did not differ measurably, since those nodes receive batches. T
 In profiles of two worker machines of a cluster of 40, the largest functions on the loop were `FindSegment` and `FileCache::GetLoadedSegment`, with 0.17 to 0.44% of a machine, or roughly 12 to 30 µs per request. A scan leaves the caches and the TLB cold,
 so each step of a binary search over the manifest misses both. `FileCache::GetSnapshotSegment` now keeps its results in a hash table until the manifest or a loaded file changes.
 `ChangeSnapshot::CountChanges` took 0.09 to 0.25%, and now compares the first change before it searches.
+In one later profile of each machine, the lookup took 0.03 and 0.04%, and `CountChanges` 0.02 and 0.07%. That build also had other changes, and the runs did not alternate.
 
 ## Packets
 
