@@ -12,6 +12,7 @@
 #include "probing/long_rows.h"
 #include "probing/portable_math.h"
 #include "probing/shard_dropping.h"
+#include "probing/shard_selection.h"
 
 namespace sivf {
 namespace {
@@ -81,6 +82,9 @@ constexpr double kDepthPerLimitedList = 1.5;
 // Unlike the accepted estimate, the limit does not follow a raised target by
 // itself. It gets these further levels until the next calibration.
 constexpr float kLimitLevelsPerTargetHalving = 2;
+// Divided by the square of that limit, this is the share of the hits for which
+// a search asks a further shard. It then misses about as much as at the limit.
+constexpr double kShardShareFactor = 18;
 
 // Returns the typical lists of `goal` relative to those of a top-50 search.
 // They grow with about the fourth root of k.
@@ -262,12 +266,16 @@ class ProbeRule {
     for (size_t model = 0; model < models_.size(); ++model) {
       if (!SelectListsOfLongRows(model, is_selected)) return RankDeeper();
       const HitEstimate& estimate = estimates_[model];
+      if (SelectsByShard()) {
+        if (IsFirstRound() && NeedsDeeperRanking(estimate)) return RankDeeper();
+        if (SelectProfitableShards(estimate, is_selected)) continue;
+      }
       const double miss_share = SumUnscannedShares(estimate.shares);
       const bool is_estimate_allowed =
-          IsCentral() || scanned_list_count_ >= list_limit_ ||
+          IsCentral() || SelectsByShard() ||
+          scanned_list_count_ >= list_limit_ ||
           (scanned_list_count_ >= GetMinListCount() &&
-           miss_share <= effort_.miss_tolerance * GetAllowedEstimate() *
-                             GetConfidence(scanned_list_count_));
+           miss_share <= GetToleratedEstimate());
       if (is_estimate_allowed && !DoHitsNeedMoreLists(model, estimate))
         continue;
       if (HasFewMatches()) return {.action = kScanAll};
@@ -276,10 +284,7 @@ class ProbeRule {
           return RankDeeper();
         }
         DoubleLists(estimate, is_selected);
-      } else if (estimate.shares.back() >
-                     kMaxRemainderShare * GetAllowedEstimate() &&
-                 static_cast<double>(depth_) <
-                     kDepthPerLimitedList * static_cast<double>(list_limit_)) {
+      } else if (NeedsDeeperRanking(estimate)) {
         return RankDeeper();
       } else {
         SelectDensestLists(estimate, miss_share, is_selected);
@@ -434,6 +439,12 @@ class ProbeRule {
     return goal_.permitted_miss * effort_.miss_scale;
   }
 
+  // Returns the estimated share of the hits that causes no further round.
+  double GetToleratedEstimate() const {
+    return effort_.miss_tolerance * GetAllowedEstimate() *
+           GetConfidence(scanned_list_count_);
+  }
+
   // Selects the lists whose long rows are most probably hits. Returns false if
   // the ranking omits some of those.
   bool SelectListsOfLongRows(size_t model,
@@ -464,6 +475,12 @@ class ProbeRule {
            EstimateSelectivity(rankings_, models_, progress_) *
                    static_cast<double>(list_count_) <=
                kMaxFewMatchShare * static_cast<double>(scanned_list_count_);
+  }
+
+  bool NeedsDeeperRanking(const HitEstimate& estimate) const {
+    return estimate.shares.back() > kMaxRemainderShare * GetAllowedEstimate() &&
+           static_cast<double>(depth_) <
+               kDepthPerLimitedList * static_cast<double>(list_limit_);
   }
 
   ProbeDecision RankDeeper() const {
@@ -527,14 +544,27 @@ class ProbeRule {
     }
   }
 
+  // The ranks that one model needs are scanned in any shard of another.
+  bool HasManyShards() const {
+    return models_.size() == 1 &&
+           models_.front().shard_boundaries.size() > kMinDroppingShardCount;
+  }
+
+  // Requires HasManyShards.
+  ShardedList GetShardedList(const HitEstimate& estimate, uint32_t rank) const {
+    const ListStatistics& statistics = models_.front();
+    const std::span boundaries = statistics.shard_boundaries;
+    const ListId list_id = rankings_.front().list_ids[rank];
+    const auto shard_end = std::ranges::upper_bound(boundaries, list_id);
+    return {static_cast<uint32_t>(shard_end - boundaries.begin() - 1),
+            estimate.shares[rank], statistics.EstimateRowCount(list_id)};
+  }
+
   // Returns the indexes of the `lists` to scan in place of the first `count`.
   std::vector<uint32_t> DropShards(const HitEstimate& estimate,
                                    std::span<const Candidate> lists,
                                    size_t count) const {
-    const ListStatistics& statistics = models_.front();
-    const std::span boundaries = statistics.shard_boundaries;
-    // The ranks that one model needs are scanned in any shard of another.
-    if (models_.size() > 1 || boundaries.size() <= kMinDroppingShardCount) {
+    if (!HasManyShards()) {
       std::vector<uint32_t> indexes(count);
       std::iota(indexes.begin(), indexes.end(), 0);
       return indexes;
@@ -542,13 +572,46 @@ class ProbeRule {
     std::vector<ShardedList> sharded_lists;
     sharded_lists.reserve(lists.size());
     for (const Candidate& list : lists) {
-      const ListId list_id = rankings_.front().list_ids[list.id];
-      const auto shard_end = std::ranges::upper_bound(boundaries, list_id);
-      sharded_lists.push_back(
-          {static_cast<uint32_t>(shard_end - boundaries.begin() - 1),
-           estimate.shares[list.id], statistics.EstimateRowCount(list_id)});
+      sharded_lists.push_back(GetShardedList(estimate, list.id));
     }
     return DropSparseShards(sharded_lists, count);
+  }
+
+  // Returns whether the level sets a least yield of a shard in place of its
+  // limit of lists. Levels without a measured pruning were not fitted for that.
+  bool SelectsByShard() const {
+    return goal_.pruning.has_value() && !goal_.has_filter &&
+           list_limit_ != SIZE_MAX && effort_.min_list_exponent == 0 &&
+           HasManyShards();
+  }
+
+  // Selects the unscanned lists that repay their cost. Returns false if they
+  // are not worth a further round.
+  bool SelectProfitableShards(const HitEstimate& estimate,
+                              std::vector<bool>& is_selected) const {
+    std::vector<uint32_t> ranks;
+    std::vector<ShardedList> lists;
+    // Relative to this, even the most diffuse estimate has profitable shards.
+    double ranked_share = 0;
+    for (uint32_t rank = 0; rank + 1 < estimate.shares.size(); ++rank) {
+      ranked_share += estimate.shares[rank];
+      if (IsScanned(rank)) continue;
+      ranks.push_back(rank);
+      lists.push_back(GetShardedList(estimate, rank));
+      // A stored vector must find itself.
+      if (rank == estimate.home_rank)
+        lists.back().hit_share = std::numeric_limits<double>::infinity();
+    }
+    const auto limit = static_cast<double>(list_limit_);
+    const std::vector<uint32_t> indexes = SelectShardedLists(
+        lists, ranked_share * kShardShareFactor / (limit * limit));
+    double selected_share = 0;
+    for (const uint32_t index : indexes)
+      selected_share += lists[index].hit_share;
+    if (!IsFirstRound() && selected_share <= GetToleratedEstimate())
+      return false;
+    for (const uint32_t index : indexes) is_selected[ranks[index]] = true;
+    return true;
   }
 
   const std::span<const ListRanking> rankings_;

@@ -166,6 +166,65 @@ TEST(ProbeRuleTest, LevelLimitsTheEstimatedListsOnlyOfVeryLargeCollections) {
   EXPECT_GT(DecideProbes(rankings, models, goal, {}).ranks.size(), 48);
 }
 
+// 5,000 rows in each of 4,096 lists, which overlap so much that the estimate is
+// spread widely.
+TestLists MakeLimitedLists() {
+  constexpr size_t kLimitedListCount = 4096;
+  constexpr uint32_t kRowsPerList = 5000;
+  static const std::string summaries = EncodeListSummaries(
+      std::vector<ListSummary>(kLimitedListCount, {kRowsPerList, 4}));
+  TestLists lists;
+  lists.model =
+      RoutingModel::Create(
+          Metric::kL2, {GenerateVectors(kLimitedListCount, 1, 1), kDimension})
+          .value();
+  lists.statistics = {Metric::kL2, kLimitedListCount,
+                      kRowsPerList * kLimitedListCount, summaries};
+  return lists;
+}
+
+TEST(ProbeRuleTest, MeasuredPruningSelectsTheShardsThatYieldTheMostHits) {
+  constexpr size_t kDepth = 1024;
+  constexpr ListId kListsPerShard = 8;
+  TestLists lists = MakeLimitedLists();
+  std::vector<ListId> boundaries;
+  for (ListId id = 0; id <= lists.statistics.list_count; id += kListsPerShard) {
+    boundaries.push_back(id);
+  }
+  lists.statistics.shard_boundaries = boundaries;
+  const auto make_goal = [&](EffortLevel level) {
+    ProbeGoal goal = MakeGoal(50, level);
+    goal.calibrated_row_count = lists.statistics.row_count;
+    goal.pruning = ListPruning{};
+    return goal;
+  };
+  const auto select_ranks = [&](EffortLevel level) {
+    return lists.Decide(make_goal(level), {}, kDepth).ranks;
+  };
+  const std::vector<uint32_t> ranks = select_ranks(8);
+  EXPECT_TRUE(std::ranges::includes(ranks, select_ranks(7)));
+  EXPECT_GT(select_ranks(10).size(), ranks.size());
+  EXPECT_THAT(select_ranks(0), testing::Contains(0));
+  // A list of an asked shard is worth scanning at a far greater rank.
+  EXPECT_GT(ranks.back(), 2 * ranks.size());
+
+  ProbeGoal stored_goal = make_goal(8);
+  stored_goal.pruning.reset();
+  EXPECT_NE(lists.Decide(stored_goal, {}, kDepth).ranks, ranks);
+
+  // Only hits that are much farther than expected cause a further round.
+  const ListRanking ranking = lists.Rank(kDepth);
+  ProbeProgress progress = MakeProgress(0, 0.5 * ranking.distances[0]);
+  progress.MarkScanned(ranks);
+  EXPECT_EQ(lists.Decide(make_goal(8), progress, kDepth).action,
+            Action::kFinish);
+  EXPECT_EQ(
+      lists
+          .Decide(make_goal(8), MakeProgress(4, ranking.distances[100]), kDepth)
+          .action,
+      Action::kScan);
+}
+
 TEST(ProbeRuleTest, VeryLargeCollectionsHaveWiderListMargins) {
   ProbeGoal goal = kGoal;
   goal.calibrated_row_count = 10'000'000;
