@@ -30,7 +30,8 @@ std::pair<size_t, double> LocateLevel(EffortLevel level) {
 
 }  // namespace
 
-MissBound::MissBound(std::span<const LevelTrial> trials, double error_count) {
+MissBound::MissBound(std::span<const LevelTrial> trials, double error_count,
+                     double reserve) {
   double weight_sum = 0;
   double squared_weight_sum = 0;
   for (const LevelTrial& trial : trials) {
@@ -51,8 +52,11 @@ MissBound::MissBound(std::span<const LevelTrial> trials, double error_count) {
     // further trial of the greatest deviation.
     const double variance = std::max(0.0, mean_square - (mean * mean)) +
                             (error_count < 0 ? resolution : 0);
-    misses_[i] = std::max(
-        kMinMiss, mean + (error_count * std::sqrt(variance * resolution)));
+    double error = error_count * std::sqrt(variance * resolution);
+    if (reserve > 0) {
+      error = std::sqrt((error * error) + (reserve * reserve)) - reserve;
+    }
+    misses_[i] = std::max(kMinMiss, mean + error);
   }
 }
 
@@ -73,11 +77,12 @@ EffortLevel MissBound::FindLevel(double miss) const {
 }
 
 EffortLevel FitLevel(std::span<const LevelTrial> trials, double error_count,
-                     double allowed_miss, double permitted_miss) {
+                     double allowed_miss, double permitted_miss,
+                     double reserve) {
   if (MissBound(trials, 0).GetMiss(kAllListsLevel) > permitted_miss) {
     return kExactLevel;
   }
-  const MissBound bound(trials, error_count);
+  const MissBound bound(trials, error_count, reserve);
   return bound.FindLevel(std::max(
       allowed_miss,
       bound.GetMiss(kAllListsLevel) + (kMinListMissShare * allowed_miss)));
