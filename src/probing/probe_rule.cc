@@ -79,6 +79,9 @@ constexpr double kNearCopyKeyShare = 0.25;
 // For a top-50 search, if the collection HasListLimit.
 constexpr float kListLimitOfLevel0 = 24;
 constexpr double kDepthPerLimitedList = 1.5;
+// A filter's matches may be rarest in the nearest lists, so that its hits span
+// more rows than its selectivity suggests.
+constexpr double kFilteredLimitFactor = 2;
 // Unlike the accepted estimate, the limit does not follow a raised target by
 // itself. It gets these further levels until the next calibration.
 constexpr float kLimitLevelsPerTargetHalving = 2;
@@ -86,11 +89,15 @@ constexpr float kLimitLevelsPerTargetHalving = 2;
 // a search asks a further shard. It then misses about as much as at the limit.
 constexpr double kShardShareFactor = 18;
 
-// Returns the typical lists of `goal` relative to those of a top-50 search.
-// They grow with about the fourth root of k.
+// Returns the typical lists of a search for the nearest `row_count` rows,
+// relative to those of a top-50 search. They grow with about the fourth root.
+double GetProbeFactor(double row_count) {
+  return std::sqrt(std::sqrt(row_count / kTypicalK));
+}
+
+// The same for the first round of `goal`.
 double GetProbeFactor(const ProbeGoal& goal) {
-  return std::sqrt(std::sqrt(goal.k * (goal.has_filter ? kFilteredKFactor : 1) /
-                             double{kTypicalK}));
+  return GetProbeFactor(goal.k * (goal.has_filter ? kFilteredKFactor : 1));
 }
 
 // Returns the part of the allowed share that an estimate for `list_count` lists
@@ -233,15 +240,22 @@ class ProbeRule {
   // Returns the scanned lists at which the estimate counts as satisfied. A
   // level that was calibrated without a limit keeps none as the lists grow.
   size_t GetListLimit(EffortLevel level) const {
-    if (goal_.has_filter || IsCentral() ||
-        !HasListLimit(goal_.calibrated_row_count, list_count_)) {
+    const double spanned_row_count = CountSpannedRows();
+    // No calibration has measured the limit of a greater k.
+    if ((goal_.has_filter && spanned_row_count > kBucketKs.back()) ||
+        IsCentral() || !HasListLimit(goal_.calibrated_row_count, list_count_)) {
       return SIZE_MAX;
     }
     const float limit_level =
         static_cast<float>(level) +
         (kLimitLevelsPerTargetHalving * goal_.levels.target_halving_count);
+    const double probe_factor =
+        goal_.has_filter
+            ? kFilteredLimitFactor * std::max(GetProbeFactor(goal_),
+                                              GetProbeFactor(spanned_row_count))
+            : GetProbeFactor(goal_);
     return static_cast<size_t>(
-        kListLimitOfLevel0 * GetProbeFactor(goal_) *
+        kListLimitOfLevel0 * probe_factor *
         ComputePowerOfTwo(limit_level / kLevelsPerHalving));
   }
 
