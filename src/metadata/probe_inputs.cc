@@ -7,6 +7,7 @@
 
 #include "metadata/manifest.h"
 #include "probing/portable_math.h"
+#include "probing/shard_dropping.h"
 
 namespace sivf {
 namespace {
@@ -91,6 +92,15 @@ void SetPruning(const std::optional<ListPruning>& pruning,
   const ListPruning values = pruning.value_or(ListPruning{.list_margin = 0});
   calibration.set_list_margin(values.list_margin);
   calibration.set_cutoff_increase(values.cutoff_increase);
+}
+
+uint32_t CountSelectedShards(const proto::Manifest& manifest) {
+  const proto::ShardMap& shards = manifest.shard_map();
+  const auto boundary_count = static_cast<uint32_t>(shards.boundaries_size());
+  const bool has_many_shards =
+      boundary_count > kMinDroppingShardCount && manifest.models_size() == 1 &&
+      manifest.models(0).fingerprint() == shards.fingerprint();
+  return has_many_shards ? boundary_count - 1 : 0;
 }
 
 void EncodeLongRows(const LongRowSummary& summary,

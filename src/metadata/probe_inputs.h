@@ -24,6 +24,10 @@ std::optional<ListPruning> GetPruning(const proto::Calibration& calibration);
 void SetPruning(const std::optional<ListPruning>& pruning,
                 proto::Calibration& calibration);
 
+// Returns the shards among which the searches of a new calibration select by
+// their yield, or 0 if they select lists instead. Requires a measured pruning.
+uint32_t CountSelectedShards(const proto::Manifest& manifest);
+
 void EncodeLongRows(const LongRowSummary& summary, proto::SegmentInfo& segment);
 
 LongRowSummary DecodeLongRows(const proto::SegmentInfo& segment);

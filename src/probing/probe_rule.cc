@@ -85,9 +85,13 @@ constexpr double kFilteredLimitFactor = 2;
 // Unlike the accepted estimate, the limit does not follow a raised target by
 // itself. It gets these further levels until the next calibration.
 constexpr float kLimitLevelsPerTargetHalving = 2;
-// Divided by the square of that limit, this is the share of the hits for which
-// a search asks a further shard. It then misses about as much as at the limit.
-constexpr double kShardShareFactor = 18;
+
+// At this limit, a search asks a shard for this part of the permitted miss. It
+// then misses about as much as with the limit itself.
+constexpr double kReferenceListLimit = 96;
+constexpr double kShardMissShare = 0.05;
+// The ranking is deepened if the selection has more than this share of it.
+constexpr double kMaxSelectedDepthShare = 0.8;
 
 // Returns the typical lists of a search for the nearest `row_count` rows,
 // relative to those of a top-50 search. They grow with about the fourth root.
@@ -281,8 +285,13 @@ class ProbeRule {
       if (!SelectListsOfLongRows(model, is_selected)) return RankDeeper();
       const HitEstimate& estimate = estimates_[model];
       if (SelectsByShard()) {
-        if (IsFirstRound() && NeedsDeeperRanking(estimate)) return RankDeeper();
-        if (SelectProfitableShards(estimate, is_selected)) continue;
+        const size_t count = SelectProfitableShards(estimate, is_selected);
+        if (static_cast<double>(count) >
+                kMaxSelectedDepthShare * static_cast<double>(depth_) &&
+            NeedsDeeperRanking(estimate)) {
+          return RankDeeper();
+        }
+        if (count > 0) continue;
       }
       const double miss_share = SumUnscannedShares(estimate.shares);
       const bool is_estimate_allowed =
@@ -558,13 +567,7 @@ class ProbeRule {
     }
   }
 
-  // The ranks that one model needs are scanned in any shard of another.
-  bool HasManyShards() const {
-    return models_.size() == 1 &&
-           models_.front().shard_boundaries.size() > kMinDroppingShardCount;
-  }
-
-  // Requires HasManyShards.
+  // Requires a single model. Without a shard map, all lists share one shard.
   ShardedList GetShardedList(const HitEstimate& estimate, uint32_t rank) const {
     const ListStatistics& statistics = models_.front();
     const std::span boundaries = statistics.shard_boundaries;
@@ -578,7 +581,9 @@ class ProbeRule {
   std::vector<uint32_t> DropShards(const HitEstimate& estimate,
                                    std::span<const Candidate> lists,
                                    size_t count) const {
-    if (!HasManyShards()) {
+    // The ranks that one model needs are scanned in any shard of another.
+    if (models_.size() > 1 ||
+        models_.front().shard_boundaries.size() <= kMinDroppingShardCount) {
       std::vector<uint32_t> indexes(count);
       std::iota(indexes.begin(), indexes.end(), 0);
       return indexes;
@@ -592,20 +597,36 @@ class ProbeRule {
   }
 
   // Returns whether the level sets a least yield of a shard in place of its
-  // limit of lists. Levels without a measured pruning were not fitted for that.
+  // limit of lists.
   bool SelectsByShard() const {
-    return goal_.pruning.has_value() && !goal_.has_filter &&
-           list_limit_ != SIZE_MAX && effort_.min_list_exponent == 0 &&
-           HasManyShards();
+    return goal_.calibrated_shard_count > 0 && models_.size() == 1 &&
+           !goal_.has_filter && list_limit_ != SIZE_MAX &&
+           effort_.min_list_exponent == 0;
   }
 
-  // Selects the unscanned lists that repay their cost. Returns false if they
-  // are not worth a further round.
-  bool SelectProfitableShards(const HitEstimate& estimate,
-                              std::vector<bool>& is_selected) const {
+  // Returns the share of the hits for which a search asks a further shard.
+  double ComputeSharePerShard() const {
+    // Its square halves the miss as the limit does. Greater limits take smaller
+    // steps, which lets a calibration end nearer to the target.
+    const double ratio = kReferenceListLimit / static_cast<double>(list_limit_);
+    // The parts of a shard that was split since the calibration yield less.
+    const size_t shard_count =
+        std::max(goal_.calibrated_shard_count + 1,
+                 models_.front().shard_boundaries.size()) -
+        1;
+    return kShardMissShare * goal_.permitted_miss * ratio *
+           std::max(1.0, ratio) *
+           static_cast<double>(goal_.calibrated_shard_count) /
+           static_cast<double>(shard_count);
+  }
+
+  // Selects the unscanned lists that repay their cost, unless they are not
+  // worth a further round. Returns their count.
+  size_t SelectProfitableShards(const HitEstimate& estimate,
+                                std::vector<bool>& is_selected) const {
     std::vector<uint32_t> ranks;
     std::vector<ShardedList> lists;
-    // Relative to this, even the most diffuse estimate has profitable shards.
+    // Relative to this, a diffuse estimate has profitable shards too.
     double ranked_share = 0;
     for (uint32_t rank = 0; rank + 1 < estimate.shares.size(); ++rank) {
       ranked_share += estimate.shares[rank];
@@ -613,19 +634,19 @@ class ProbeRule {
       ranks.push_back(rank);
       lists.push_back(GetShardedList(estimate, rank));
       // A stored vector must find itself.
-      if (rank == estimate.home_rank)
+      if (rank == estimate.home_rank) {
         lists.back().hit_share = std::numeric_limits<double>::infinity();
+      }
     }
-    const auto limit = static_cast<double>(list_limit_);
-    const std::vector<uint32_t> indexes = SelectShardedLists(
-        lists, ranked_share * kShardShareFactor / (limit * limit));
+    const std::vector<uint32_t> indexes =
+        SelectShardedLists(lists, ranked_share * ComputeSharePerShard());
     double selected_share = 0;
-    for (const uint32_t index : indexes)
+    for (const uint32_t index : indexes) {
       selected_share += lists[index].hit_share;
-    if (!IsFirstRound() && selected_share <= GetToleratedEstimate())
-      return false;
+    }
+    if (!IsFirstRound() && selected_share <= GetToleratedEstimate()) return 0;
     for (const uint32_t index : indexes) is_selected[ranks[index]] = true;
-    return true;
+    return indexes.size();
   }
 
   const std::span<const ListRanking> rankings_;

@@ -68,6 +68,8 @@ struct ProbeGoal {
   // That with which `levels` were fitted. Without one, the margins of lists
   // follow from `calibrated_row_count`.
   std::optional<ListPruning> pruning;
+  // Unless 0, `levels` were fitted for SelectShardedLists on this many shards.
+  size_t calibrated_shard_count = 0;
 };
 
 // Returns how many of the lowest candidates the rule reads. With fewer, the

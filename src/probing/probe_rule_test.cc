@@ -204,7 +204,7 @@ TEST(ProbeRuleTest, LimitOfAFilteredSearchGrowsWithTheRowsThatItsHitsSpan) {
   EXPECT_GT(count_lists(220), 500);
 }
 
-TEST(ProbeRuleTest, MeasuredPruningSelectsTheShardsThatYieldTheMostHits) {
+TEST(ProbeRuleTest, SelectsTheShardsThatYieldTheMostHitsIfCalibratedSo) {
   constexpr size_t kDepth = 1024;
   constexpr ListId kListsPerShard = 8;
   TestLists lists = MakeLimitedLists();
@@ -216,7 +216,7 @@ TEST(ProbeRuleTest, MeasuredPruningSelectsTheShardsThatYieldTheMostHits) {
   const auto make_goal = [&](EffortLevel level) {
     ProbeGoal goal = MakeGoal(50, level);
     goal.calibrated_row_count = lists.statistics.row_count;
-    goal.pruning = ListPruning{};
+    goal.calibrated_shard_count = lists.statistics.list_count / kListsPerShard;
     return goal;
   };
   const auto select_ranks = [&](EffortLevel level) {
@@ -230,7 +230,7 @@ TEST(ProbeRuleTest, MeasuredPruningSelectsTheShardsThatYieldTheMostHits) {
   EXPECT_GT(ranks.back(), 2 * ranks.size());
 
   ProbeGoal stored_goal = make_goal(8);
-  stored_goal.pruning.reset();
+  stored_goal.calibrated_shard_count = 0;
   EXPECT_NE(lists.Decide(stored_goal, {}, kDepth).ranks, ranks);
 
   // Only hits that are much farther than expected cause a further round.
@@ -244,6 +244,18 @@ TEST(ProbeRuleTest, MeasuredPruningSelectsTheShardsThatYieldTheMostHits) {
           .Decide(make_goal(8), MakeProgress(4, ranking.distances[100]), kDepth)
           .action,
       Action::kScan);
+
+  // Shards that are split or merged after the calibration lose no hits.
+  for (const ListId step : {ListId{1}, 4 * kListsPerShard}) {
+    boundaries.clear();
+    for (ListId id = 0; id <= lists.statistics.list_count; id += step) {
+      boundaries.push_back(id);
+    }
+    lists.statistics.shard_boundaries = boundaries;
+    EXPECT_GT(select_ranks(8).size(), ranks.size());
+  }
+  lists.statistics.shard_boundaries = {};
+  EXPECT_TRUE(std::ranges::includes(select_ranks(8), ranks));
 }
 
 TEST(ProbeRuleTest, VeryLargeCollectionsHaveWiderListMargins) {

@@ -5,9 +5,9 @@
 namespace sivf {
 namespace {
 
-// With a measured ListPruning, a request and its query's preparation take about
-// as long as probing this many rows of the last lists.
-constexpr double kRowCountPerShard = 300'000;
+// With a measured ListPruning, a request takes at least as long as probing this
+// many rows of the last lists. A greater count spared hardly any more shards.
+constexpr double kRowCountPerShard = 150'000;
 
 }  // namespace
 

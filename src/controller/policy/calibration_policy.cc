@@ -111,7 +111,8 @@ Levels EstimateLevels(const proto::Manifest& manifest, Levels levels,
   const bool gains_limit =
       HasListLimit(CountUnmarkedRows(manifest),
                    std::max(list_count, old_list_count)) &&
-      !HasListLimit(manifest.calibration().row_count(), old_list_count);
+      (!HasListLimit(manifest.calibration().row_count(), old_list_count) ||
+       manifest.calibration().selected_shard_count() > 0);
   const double doubling_count =
       std::log2(static_cast<double>(list_count) / old_list_count);
   auto increase = static_cast<EffortLevel>(std::ceil(std::clamp(
@@ -152,12 +153,18 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
   calibration.DiscardUnknownFields();
   calibration.clear_margin();
   calibration.clear_replayed_margins();
-  // The first measured pruning changes the probe count without any drift.
+  const uint32_t shard_count =
+      fitted.pruning.has_value() ? CountSelectedShards(manifest) : 0;
+  // Another rule changes the probe count without any drift.
+  const bool has_other_rule =
+      fitted.pruning.has_value() != GetPruning(calibration).has_value() ||
+      shard_count != calibration.selected_shard_count();
   if (!HasCurrentLevels(manifest) || RepeatsFirstCalibration(manifest) ||
-      (fitted.pruning.has_value() && !GetPruning(calibration).has_value())) {
+      has_other_rule) {
     calibration.set_first_probe_count(fitted.typical_probe_count);
   }
   SetPruning(fitted.pruning, calibration);
+  calibration.set_selected_shard_count(shard_count);
   calibration.set_probe_count(fitted.typical_probe_count);
   calibration.mutable_stored_row_levels()->Assign(
       fitted.stored_row_levels.begin(), fitted.stored_row_levels.end());

@@ -77,6 +77,33 @@ TEST(CalibrationPolicyTest, FirstPruningShowsNoDriftAndOutlastsTheModel) {
   EXPECT_EQ(GetPruning(MakeCalibration(manifest, {{8}, {}, 50})), std::nullopt);
 }
 
+TEST(CalibrationPolicyTest, LevelsOfASelectionOfShardsRiseWithASecondModel) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_models(0)->set_list_count(4100);
+  AddTestSegment(manifest, 18'000'000);
+  proto::ShardMap& shards = *manifest.mutable_shard_map();
+  shards.set_fingerprint(manifest.models(0).fingerprint());
+  for (uint32_t list_id = 0; list_id <= 4100; list_id += 10) {
+    shards.add_boundaries(list_id);
+  }
+  const FittedLevels fitted = {{3}, {}, 5, ListPruning{}};
+  EXPECT_EQ(MakeCalibration(manifest, {{3}, {}, 5}).selected_shard_count(), 0);
+  *manifest.mutable_calibration() = MakeCalibration(manifest, fitted);
+  EXPECT_EQ(manifest.calibration().selected_shard_count(), 410);
+  manifest.set_added_row_count(9'000'000);
+  manifest.mutable_calibration()->set_selected_shard_count(300);
+  EXPECT_EQ(MakeCalibration(manifest, {{3}, {}, 9, ListPruning{}})
+                .first_probe_count(),
+            9);
+
+  const proto::Calibration provisional =
+      MakeProvisionalCalibration(manifest, 4100);
+  EXPECT_EQ(provisional.selected_shard_count(), 0);
+  EXPECT_THAT(provisional.stored_row_levels(), testing::ElementsAre(12));
+  manifest.add_models()->set_fingerprint("b");
+  EXPECT_EQ(MakeCalibration(manifest, fitted).selected_shard_count(), 0);
+}
+
 TEST(CalibrationPolicyTest, ProvisionalDotLevelsGetHeadroomOnce) {
   proto::Manifest manifest = MakeTestManifest();
   manifest.mutable_settings()->set_metric(proto::METRIC_DOT);

@@ -46,6 +46,11 @@ ProbeGoal CreateGoal(const proto::Manifest& manifest,
                      ? DecodePruning(options.trial_list_margin,
                                      options.trial_cutoff_increase)
                      : GetPruning(manifest.calibration());
+  if (goal.pruning.has_value()) {
+    goal.calibrated_shard_count =
+        options.is_calibration ? CountSelectedShards(manifest)
+                               : manifest.calibration().selected_shard_count();
+  }
   // A calibration tries the levels that would precede any audit.
   goal.levels = options.trial_level.has_value()
                     ? EffortLevels{.trial_level = options.trial_level,

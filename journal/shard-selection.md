@@ -1,0 +1,58 @@
+# Selecting shards by their yield
+
+## Problem
+
+Once the [scan prunes](measured-pruning.md), a further list costs a worker about 20 µs, and a further request about 600 with its packets. The rule still took a fixed count of lists, the [limit](400-workers.md), and then
+[exchanged some](shard-dropping.md) at an equal estimate. So every query paid for about the same number of lists, however few hits its last shards had.
+
+## Method
+
+`embedding`, 60M × 768 in 7,746 lists and 320 shards on 80 workers, `k` = 50. One run of 8 to 10 s per line, with the same 1,000 truth queries. *Scans* are the scans of codes per query, about one per asked worker.
+Along each rule's levels they grew with the miss to the power −0.76 to −0.8, which gives the last column.
+
+## More dropping gains little
+
+| Rows per shard, most rows | Lists | Row codes | Recall | Scans | At a recall of 0.956 |
+|---|---|---|---|---|---|
+| No dropping | 87 | 314,000 | 0.9582 | 18.5 | 17.8 |
+| 50,000, 1.35 times; kept | 106 | 366,000 | 0.9560 | 11.1 | 11.1 |
+| 400,000, twice | 122 | 398,000 | 0.9532 | 10.2 | 10.7 |
+| 1,000,000, three times | 149 | 449,000 | 0.9530 | 9.5 | 10.0 |
+
+Dropping is worth 38% here, which the runs on 16 nodes could not show. We expected much more from a greater cost per shard, but the further lists of the remaining shards hold few hits.
+
+## Decision
+
+A search asks each shard whose estimated share of the hits, less a cost per row, exceeds one threshold. That maximizes the mean recall for a mean cost. These runs were later, with more segments, and without the check of late hits.
+
+| Rule | Lists | Row codes | Recall | Scans | At a recall of 0.956 |
+|---|---|---|---|---|---|
+| Limit of 115 lists, and dropping | 115 | 410,000 | 0.9591 | 11.3 | 10.7 |
+| Dropping with twice the rows, and twice the replaced hits | 125 | 425,000 | 0.9590 | 10.7 | 10.2 |
+| Threshold 0.005, 130,000 rows per shard | 92 | 303,000 | 0.9319 | 6.3 | 8.8 |
+| Threshold 0.005, 320,000 rows | 117 | 368,000 | 0.9396 | 6.7 | 8.5 |
+| Threshold 0.003, 77,000 rows | 101 | 344,000 | 0.9464 | 7.7 | 8.9 |
+| Threshold 0.0025, estimates times rank^−0.4 | 100 | 328,000 | 0.9433 | 7.2 | 8.8 |
+| Threshold 0.0025, estimates to the power 1.25 | 82 | 271,000 | 0.9257 | 6.2 | 9.2 |
+
+- The threshold saves about a sixth of the scans, for about a quarter more row codes. A shard costs 150,000 rows, since more gained 3% for many lists.
+- **Wrong guess:** that the network's flat tail had to be corrected first. Neither correction gained anything.
+- We feared that the sixth of the queries with the most lists would now bind the calibration. It missed 3.4% where all missed 3.8%.
+- On 500,000 image patches in 4,096 lists and 400 shards, offline, both rules asked equally many shards at a recall of 0.985, and the threshold scanned a third more lists.
+
+The shares are relative to the ranked lists, or a diffuse estimate would repay no shard. A further round uses the same threshold, and starts only if its lists exceed the tolerated miss.
+
+The level sets the threshold. With its square, each level lowered the miss by 21%, and a calibration wasted half of that on average. So above level 8 it takes half steps.
+
+The calibration stores the shard count. Without it, levels of one rule would be used by the other after a retraining or a first shuffle, and shards that are split for new workers would fall below the threshold.
+Filtered searches, two models and stored calibrations keep the limit and the dropping.
+
+## The calibration's reserve
+
+A level had to keep the mean miss plus three standard errors below 0.9 of the permitted one. The tenth is for skewed traffic, whose deviation is independent of the sample's. From a million rows, the two now add by their squares.
+With a standard error of 0.0018, that allows a mean miss of 4.26% instead of 3.95%, which by the power above is 6% of the scans. Under the new rule the standard error is about 0.001, and the gain is 5%.
+
+## Filters
+
+Filtered searches had no limit of lists, although their levels were fitted with it. On 300M rows, a filter that matched every row scanned 11,145 lists. They now have twice the limit of the rows that their hits span, up to
+the 10,000 that a calibration measures. For that filter at level 8, this computes to 271 lists, or 1,086 while it counts as unusual and is not audited. It was not measured on a cluster.
