@@ -131,17 +131,20 @@ std::optional<ClassAudits::Verdict> ClassAudits::JudgeLevel(EffortLevel level) {
 }
 
 bool ClassAudits::IsStable(EffortLevel level) const {
-  if (trials_.size() < kMinDecreaseCount) return false;
+  return trials_.size() >= kMinDecreaseCount && !SuggestsLowRecall(level);
+}
+
+bool ClassAudits::SuggestsLowRecall(EffortLevel level) const {
   constexpr size_t kMinMeanCount = kMinAuditCount / 2;
   for (size_t count = kMinViolationCount; count <= trials_.size(); count *= 2) {
     const std::span latest = std::span(trials_).last(count);
     if (ExceedsPermittedMiss(latest, level, -kSuspicionErrorCount) ||
         (count >= kMinMeanCount &&
          ExceedsPermittedMiss(LimitWeights(latest, kMinMeanCount), level, 0))) {
-      return false;
+      return true;
     }
   }
-  return true;
+  return false;
 }
 
 void RecallPolicy::ObserveManifest(const proto::Manifest& manifest) {
@@ -189,10 +192,13 @@ void RecallPolicy::EvaluateSamples(const proto::Manifest& manifest) {
     }
     state.has_new_samples = false;
     const EffortLevel level = levels.GetLevel(search_class);
+    state.was_audited &= levels.IsAudited(search_class);
     if (const auto verdict = state.audits.JudgeLevel(level)) {
       state.verdict = verdict;
+      state.was_audited &= verdict->is_audited && verdict->level <= level;
     }
-    state.is_stable = state.audits.IsStable(level);
+    state.is_stable = state.was_audited ? !state.audits.SuggestsLowRecall(level)
+                                        : state.audits.IsStable(level);
   }
 }
 

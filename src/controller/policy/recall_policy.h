@@ -45,6 +45,9 @@ class ClassAudits {
   // Returns whether further audits are unlikely to raise `level`.
   bool IsStable(EffortLevel level) const;
 
+  // Returns whether the latest audits, however few, cast doubt on `level`.
+  bool SuggestsLowRecall(EffortLevel level) const;
+
  private:
   // Returns the fewest latest audits that show a low recall at `level`, with
   // the weights by which they show it. Uncertainty alone shows none.
@@ -88,6 +91,9 @@ class RecallPolicy {
     ClassAudits audits;
     bool has_new_samples = false;
     bool is_stable = false;
+    // Whether an earlier controller has audited the present level, which then
+    // needs no urgent audits. Valid after the first evaluation.
+    bool was_audited = true;
     std::optional<ClassAudits::Verdict> verdict;
     // The class's level without audits at the last evaluation. A verdict may
     // only repeat it, so it is void once a calibration has changed that level.

@@ -290,6 +290,28 @@ TEST(RecallPolicyTest, RareClassIsRaisedAloneBesideAFrequentOne) {
               testing::ElementsAre(0));
 }
 
+TEST(RecallPolicyTest, NewControllerTrustsAnAuditedLevelUntilItIsRaised) {
+  AuditedCollection collection;
+  const auto is_stable = [&] {
+    return !collection.policy.GetEstimate()
+                .value()
+                .stable_class_indexes()
+                .empty();
+  };
+  collection.RunAudits(400, {});
+  EXPECT_TRUE(collection.IsAudited());
+  EXPECT_FALSE(is_stable());
+
+  collection.policy = {};
+  collection.policy.ObserveManifest(collection.manifest);
+  collection.RunAudits(20, {});
+  EXPECT_TRUE(is_stable());
+  collection.RunAudits(20, {0.8});
+  EXPECT_GT(collection.GetLevel(), kCalibratedLevel);
+  collection.RunAudits(300, {});
+  EXPECT_FALSE(is_stable());
+}
+
 TEST(RecallPolicyTest, IgnoresInvalidSamplesAndThoseOfOtherConditions) {
   AuditedCollection collection;
   std::vector samples(5, collection.DrawSample({}, {}));
