@@ -19,6 +19,37 @@ which is not in the repository, measured 0.8 of 16 cores for audits, and a contr
 
 Slowing audits down from 256 samples on was a mistake, and is undone: a class keeps its unaudited level until it has 512.
 
+## On 80 workers
+
+With 60M × 768 rows on 40 machines, audits took 8 to 13 cores for 95 s after each start of the controller, which was more than the searches at 600 queries/s. Afterwards they took under one core.
+
+| Cause | Change |
+|---|---|
+| A coordinator multiplied its own four threads by the nodes per auditing node, although a worker has one. The budget was 13.9 cores here and 68 on 400 workers. | Idle nodes lend their actual threads: 4.1 and 20 cores. |
+| A new controller has no samples, so it audited every class at the full budget until it had 512. | A class that the manifest calls audited is stable at once, until its samples cast doubt on it or raise its level. |
+| A reference took 0.9 s of CPU time, since its bounds prune almost nothing. The smaller budget would have slowed the reaction to a low recall. | The graded reference below |
+| Without a threshold, each worker finds its own top `k` for each trial. That also overstated the searches' CPU time, of which stable classes get 1%. | Seed rounds from 16 workers on. With fewer, an audit is limited by its round trips. |
+
+An experimental build ran ten references for each of 255 audits of ordinary queries, whose default search had 100 of 7,746 lists. The repetition took 22 ms and the trials 193.
+
+| Lists | List, row and refinement margins | CPU time, ms | Hits lost, % |
+|---|---|---|---|
+| All | 4, 4, 3 (the wide reference) | 888 | |
+| All | 2, 4, 3 | 744 | 0 |
+| All | 2, 2, 2 | 314 | 0.008 |
+| All | 2, 1, 1 | 305 | 0.31 |
+| All | 1, 4, 3 | 144 | 2.8 |
+| All | 1, 1, 1 | 78 | 3.1 |
+| 16 times the search's | 4, 4, 3 | 290 | 0.04 |
+| 16 times the search's | 2, 2, 2 | 126 | 0.05 |
+
+**The graded reference** merges two searches: eight times the search's lists at 2, 4, 3, and all lists at 1, 4, 3. It loses only a hit that is both far and beyond the default bound.
+If over 1/32 of the hits are far, the wide reference runs after all, so a class whose neighbors lie anywhere is measured as before. With the limit of 4M rows removed, the twelve tests of audits on real processes passed once.
+
+- Row margins of 2 would save more, but [views of one item](bug-row-codes-discard-views.md) need 4, and this dataset cannot show that.
+- Omitting the far lists would be blind to exactly the queries that audits exist for.
+- **Wrong guess:** that audits were a steady cost. They were a transient, which each restart of a benchmark repeated.
+
 ## What remains
 
 - Until it is stable, a class may use 4% of the threads' time at any rate of searches, since it must be audited within a minute. On image patches, with one busy core, the background threads then used about 9% as much as the query threads.

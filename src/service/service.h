@@ -79,7 +79,8 @@ struct SearchOptions {
   uint32_t max_held_out_count = 0;
   std::optional<uint32_t> trial_level;
   uint32_t typical_probe_count = 0;  // Unless 0, replaces the calibrated one.
-  // With `is_calibration`: the ListPruning, or none if the margin is 0.
+  // With `is_calibration`: the ListPruning, or none if the margin is 0. The
+  // margin also sets the bounds of a reference or an explicit `probe_count`.
   float trial_list_margin = 0;
   float trial_cutoff_increase = 0;
   // A serialized proto::Filter, or empty. The service sets it from the

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/async.h"
+#include "coordinator/recall/graded_reference.h"
 #include "coordinator/recall/reference_search.h"
 #include "coordinator/search/search_executor.h"
 #include "metadata/manifest.h"
@@ -207,8 +208,14 @@ TrialSearcher::Results<SearchResult> TrialSearcher::FindNeighbors(
   const bool is_exact = AllowsExactReference(layout, dimension);
   const SearchOptions reference =
       is_exact ? exact : MakeWideReference(options, effort.probe_count, layout);
+  const auto search = [&](SearchOptions round_options) {
+    return Search(inputs, std::move(round_options));
+  };
+  Results<SearchResult> task = effort.is_graded && !is_exact
+                                   ? SearchGradedReference(reference, search)
+                                   : search(reference);
   SIVF_CO_ASSIGN_OR_RETURN(std::vector<SearchResult> neighbors,
-                           co_await Search(inputs, reference));
+                           co_await std::move(task));
   if (is_exact) co_return neighbors;
   const size_t count = std::min(effort.verified_query_count, inputs.size());
   SIVF_CO_RETURN_IF_ERROR(co_await VerifyNeighbors(

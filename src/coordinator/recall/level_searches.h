@@ -40,12 +40,15 @@ class TrialSearcher {
     // others if it shows a loss.
     size_t verified_query_count = 0;
     bool are_codes_lossy = false;  // See MakeExactReference.
+    bool is_graded = false;        // See SearchGradedReference.
   };
 
   // Yields at least the true top `options.k` of each query, nearest first.
   Results<SearchResult> FindNeighbors(std::vector<QueryInput> inputs,
                                       SearchOptions options,
                                       ReferenceEffort effort);
+
+  const SegmentLayout& GetLayout() const { return *scope_.layout; }
 
   // Returns the greatest mean miss of wide bounds that FindNeighbors has found.
   double GetReferenceMiss() const { return reference_miss_; }

@@ -34,12 +34,16 @@ constexpr double kCpuShare = 0.04;
 constexpr size_t kStableQueryCount = 4;
 constexpr double kStableCostFactor = 4;
 
+// With fewer workers, seed rounds would prolong an audit more than they save.
+constexpr size_t kMinSeededWorkerCount = 16;
+
 // Bounds the samples that wait for a controller.
 constexpr int kMaxUntakenSampleCount = 1024;
 
 SearchContext MakeBackgroundContext(const SearchContext& foreground,
                                     Executor& executor, FanoutDriver& fanout,
-                                    CoordinatorMetrics& metrics) {
+                                    CoordinatorMetrics& metrics,
+                                    bool seeds_thresholds) {
   return {.loop = foreground.loop,
           .executor = executor,
           .background_executor = foreground.background_executor,
@@ -49,8 +53,7 @@ SearchContext MakeBackgroundContext(const SearchContext& foreground,
           .metrics = metrics,
           .predictors = foreground.predictors,
           .extra_lists = Semaphore(foreground.loop, kMaxListCount),
-          // A second round could start after its snapshot has expired.
-          .seeds_thresholds = false,
+          .seeds_thresholds = seeds_thresholds,
           .predicts_thresholds = false};
 }
 
@@ -61,7 +64,11 @@ RecallSampler::RecallSampler(const NodeContext& node,
     : foreground_fanout_(foreground.fanout),
       fanout_(node, discarded_metrics_),
       context_(MakeBackgroundContext(foreground, node.background_executor,
-                                     fanout_, discarded_metrics_)),
+                                     fanout_, discarded_metrics_,
+                                     /*seeds_thresholds=*/false)),
+      seeding_context_(MakeBackgroundContext(
+          foreground, node.background_executor, fanout_, discarded_metrics_,
+          foreground.seeds_thresholds)),
       thread_count_(node.query_executor.GetConcurrency()),
       running_audits_(node.loop, kMaxRunningAuditCount),
       running_suspect_audits_(node.loop, kMaxRunningAuditCount),
@@ -189,7 +196,10 @@ Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
       SelectEarlySnapshot(collection), loop.GetTime() + kAuditTimeout);
   const proto::Manifest& manifest = *scope.snapshot.manifest;
   if (manifest.segments().empty()) co_return;
-  TrialSearcher searcher(context_, scope);
+  TrialSearcher searcher(scope.layout->GetWorkerCount() >= kMinSeededWorkerCount
+                             ? seeding_context_
+                             : context_,
+                         scope);
   SearchAudit audit(searcher, std::move(query.vector), query.options,
                     query.hit_options);
   const uint32_t class_index = sample.class_index();

@@ -80,6 +80,7 @@ class RecallSampler {
   CoordinatorMetrics discarded_metrics_;
   FanoutDriver fanout_;
   const SearchContext context_;
+  const SearchContext seeding_context_;  // The same with seed rounds.
   const size_t thread_count_;
   Semaphore running_audits_;
   Semaphore running_suspect_audits_;

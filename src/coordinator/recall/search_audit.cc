@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "coordinator/recall/graded_reference.h"
 #include "coordinator/recall/reference_search.h"
 #include "coordinator/selection/hit_selection.h"
 
@@ -27,6 +28,9 @@ Task<absl::Status> SearchAudit::RepeatSearch() {
 Task<absl::Status> SearchAudit::MeasureMisses(
     TrialSearcher::ReferenceEffort effort, proto::RecallSample& sample) {
   effort.probe_count = served_.stats.probe_count;
+  effort.is_graded =
+      !effort.are_codes_lossy &&
+      AllowsGradedReference(searcher_.GetLayout(), effort.probe_count);
   HitSelection selection(options_, hit_options_);
   SIVF_CO_ASSIGN_OR_RETURN(
       reference_, co_await selection.RunRounds([&](SearchOptions options) {

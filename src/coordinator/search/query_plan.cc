@@ -72,8 +72,7 @@ ScanMargins QueryPlan::ChooseMargins() const {
     return setup_->goal->GetMargins(class_->type);
   }
   const QueryType type = setup_->ClassifyType(input_->vector);
-  if (setup_->options.is_reference && setup_->options.trial_list_margin > 0 &&
-      type != QueryType::kCentral) {
+  if (setup_->options.trial_list_margin > 0 && type != QueryType::kCentral) {
     return GetCalibrationReferenceMargins(setup_->options.trial_list_margin);
   }
   const uint64_t row_count = setup_->layout.GetRowCount();
