@@ -24,7 +24,7 @@ A request with the list margin 2, which scans every row code here, and with the 
 | Stored rows | 30 | 46 | 16 | 30 |
 
 A loop of only loads and prefetches took 18 to 20 ns per block of 512 bytes in a stream, which is 26 GB/s. All 3.9 MB then need 150 µs, against 385.
-With 35% of the runs of 1 KiB, it took 30 to 46 ns per block, presumably since the hardware prefetches the gaps too. So **pruning 65% of the fine lists saves only 20 to 50% of the memory time.**
+With 35% of the runs of 1 KiB, it took 30 to 46 ns per block, since [prefetches are dropped](#dropped-prefetches). So **pruning 65% of the fine lists saves only 20 to 50% of the memory time.**
 
 The row codes took 35 ns per block, and were bound by computation: the samples followed the chain of dependent operations, half of them after the table lookups.
 
@@ -55,6 +55,23 @@ A scan with a filter keeps its growing rounds, since few matches in the first sa
 On 40 machines, audits spent over half of their time on refinements. The scan prefetched all selected records before it used the first, and so loaded them twice.
 It now works in batches of 1,024. With the margins 4, 4 and 3, a request took 2,617, 2,155 and 1,974 µs before, and 1,639, 1,575 and 1,438 after. Batches of 64 or 256 were equal, and so were default requests.
 
+## Dropped prefetches
+
+**Wrong guess:** that scattered blocks are slow because the hardware prefetches the gaps. Shuffling the runs, their blocks or the lines of a block left 42 to 50 ns per block. But a loop of prefetches
+without loads took 4 to 6 ns, which no memory delivers. So these processors drop prefetches, probably while their miss buffers are full, and the later load then waits. Requesting each line again recovers most of them.
+
+The loop of only loads, in ns per block, twice on the development machine and once on each of three machines of the test cluster (Zen 5):
+
+| Blocks ahead, to L2 | Zen 4, all runs | 35% of them | Zen 5, all runs | 35% of them |
+|---|---|---|---|---|
+| 17, and 2 to L1, as before | 26, 30 | 60, 50 | 38, 32, 32 | 58, 52, 74 |
+| 16 and 8 | 21, 23 | 46, 38 | 29, 27, 24 | 50, 37, 47 |
+| **24, 16 and 8** | 25, 19 | 29, 29 | 23, 24, 24 | 36, 32, 36 |
+
+The real scan on Zen 4 is mostly bound by computation, so a request gained only 1 to 3% with the margin 1, and lost 1% with the margin 2. The change was made for Zen 5, whose kernel took 57 ns per block
+of probed rows before all changes here; **its gain in the real scan there was not measured.** With AVX2, three prefetches cost 2.5% and two nothing, so it has two.
+The prefetch to L1 is gone. It had gained 6% of this loop on [Emerald Rapids](scan-cost.md), which was not measured again.
+
 ## No gain
 
 - Discarding blocks without a branch, by advancing the output index: 1.04. The next block's stores then wait for the whole chain.
@@ -63,12 +80,14 @@ It now works in batches of 1,024. With the margins 4, 4 and 3, a request took 2,
 - Prefetching a refinement record as soon as its row passes: 1.02.
 - Prefetching refinement records between the table lookups of earlier ones: 1.00, and 1.02 in a wide scan.
 - Prefetching all stored rows of a batch to the L2 cache first: 1.00.
-- Prefetching the centers or the axes to the L2 cache: 1.00.
+- Prefetching the centers or the axes to the L2 cache, or the centers and refinement records repeatedly: 1.00.
 
 ## Not built
 
 - **Preparing the query on the coordinator** saves 20 µs per request, but its coordinates add 1.5 KB, which cost 12 µs on the test cluster's network. The vector must travel too, for the exact distances.
 - **Reading fewer stored rows by their order.** A request has about 3 of the 50 hits, so no row lowers its threshold. Only a tighter threshold or longer refinement codes would help.
+- **A path for the lists of small segments.** With 46 lists of 1,750 rows, two segments with 20 rows per list added 8 to 18% to a request, or 0.25 µs per list. Most of that is their row codes, which no fine list prunes,
+  and 13% more refinements. Scoring a shared center only once would save about 2%.
 
 ## What is left
 

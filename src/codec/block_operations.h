@@ -38,11 +38,13 @@ template <typename Kernels, typename Block, typename Visit>
 SIVF_INLINE void VisitBlocks(const Block* blocks, size_t begin, size_t end,
                              size_t word_count, size_t factor_count,
                              const CodeTable& table, const Visit& visit) {
-  constexpr size_t kPrefetchLineCount = 128;
-  constexpr size_t kNearDistance = 2;
-  const size_t distance = kPrefetchLineCount / word_count + 1;
+  constexpr size_t kPrefetchCount = Kernels::kPrefetchCount;
+  // Between two prefetches of a line, and from the last to its use.
+  constexpr size_t kIntervalLineCount = 56;
+  const size_t interval = kIntervalLineCount / word_count + 1;
   // Each prefetch assumes a full block, which saves the address arithmetic.
-  for (size_t i = begin; i < std::min(end, begin + distance); ++i) {
+  for (size_t i = begin; i < std::min(end, begin + kPrefetchCount * interval);
+       ++i) {
     for (size_t w = 0; w < word_count; ++w) {
       PrefetchToL2(blocks[i].words + w * kBlockCodeCount);
     }
@@ -50,23 +52,28 @@ SIVF_INLINE void VisitBlocks(const Block* blocks, size_t begin, size_t end,
   }
   Int32x16 previous_sums = {};
   for (size_t i = begin; i < end; ++i) {
-    const uint32_t* distant = blocks[std::min(i + distance, end - 1)].words;
-    const uint32_t* near = blocks[std::min(i + kNearDistance, end - 1)].words;
-    // Loads a word of a distant block into the L2 cache, and one of a near
-    // block into the L1 cache. A burst of prefetches would instead stall until
-    // its misses have buffers, and no arithmetic would overlap that.
+    const uint32_t* upcoming_words[kPrefetchCount];
+#pragma unroll
+    for (size_t j = 0; j < kPrefetchCount; ++j) {
+      upcoming_words[j] =
+          blocks[std::min(i + (kPrefetchCount - j) * interval, end - 1)].words;
+    }
+    // Prefetches one word of each upcoming block. A burst of prefetches would
+    // overlap no arithmetic.
     const auto prefetch_next = [&]() SIVF_INLINE_LAMBDA {
-      PrefetchToL2(distant);
-      __builtin_prefetch(near);
-      distant += kBlockCodeCount;
-      near += kBlockCodeCount;
+#pragma unroll
+      for (const uint32_t*& words : upcoming_words) {
+        PrefetchToL2(words);
+        words += kBlockCodeCount;
+      }
     };
     for (size_t w = 0; w < factor_count; ++w) prefetch_next();
     Int32x16 sums;
     Kernels::template SumTableEntries<ByteOrder::kByPlane>(
         blocks[i].words + factor_count * blocks[i].size, blocks[i].size,
         word_count - factor_count, table, sums, prefetch_next);
-    PrefetchToL2(distant - 1);
+#pragma unroll
+    for (const uint32_t* words : upcoming_words) PrefetchToL2(words - 1);
     // Lagging by a block overlaps the two long chains of dependent operations.
     if (i > begin) visit(i - 1, previous_sums);
     previous_sums = sums;

@@ -17,6 +17,11 @@
 namespace sivf {
 
 struct ScalarKernels {
+  // How often a scan prefetches each line of codes. A processor may drop a
+  // prefetch while its miss buffers are full, which a faster kernel causes more
+  // often. See journal/single-query-scan.md.
+  static constexpr size_t kPrefetchCount = 1;
+
   // Adds pairs[2 i] * factors[0] + pairs[2 i + 1] * factors[1] to lane i of
   // `sums`, modulo 2^32.
   static void MultiplyAddPairs(const Lanes<int16_t, 32>& pairs,
@@ -87,6 +92,8 @@ struct ScalarKernels {
 };
 
 struct Avx2Kernels {
+  static constexpr size_t kPrefetchCount = 2;
+
   SIVF_TARGET_AVX2 static __m256i Load(const void* source) {
     return _mm256_loadu_si256(static_cast<const __m256i*>(source));
   }
@@ -212,6 +219,8 @@ struct Avx2Kernels {
 };
 
 struct Avx512Kernels {
+  static constexpr size_t kPrefetchCount = 3;
+
   SIVF_TARGET_AVX512 static void MultiplyAddPairs(
       const Lanes<int16_t, 32>& pairs, const int16_t* factors, Int32x16& sums) {
     // Clang would split the intrinsic into a multiplication and an addition.
