@@ -43,8 +43,12 @@ An experimental build ran ten references for each of 255 audits of ordinary quer
 | 16 times the search's | 4, 4, 3 | 290 | 0.04 |
 | 16 times the search's | 2, 2, 2 | 126 | 0.05 |
 
-**The graded reference** merges two searches: eight times the search's lists at 2, 4, 3, and all lists at 1, 4, 3. It loses only a hit that is both far and beyond the default bound.
-If over 1/32 of the hits are far, the wide reference runs after all, so a class whose neighbors lie anywhere is measured as before. With the limit of 4M rows removed, the twelve tests of audits on real processes passed once.
+**The graded reference** merges two searches: 16 times the search's lists at 2, 4, 3, and all lists at 1.25, 4, 3. It loses only a hit that is both far and beyond that bound, and the first search alone loses 0.04%.
+If over 1/32 of the hits are far, the wide reference runs after all, so a class whose neighbors lie anywhere is measured as before. 
+
+The first version had eight times the lists, and a list margin of 1 in the others. With the limit of 4M rows removed, it passed the twelve tests of audits on real processes, once.
+In 382 audits on the cluster, it took 290 ms against 700 for the wide reference, and seed rounds brought the trials to 78 ms. But it lost 0.1% of the hits, where we had expected 0.02%:
+a hit in a far list lies at the edge of its fine list, so the default bound loses it far more often than other hits.
 
 - Row margins of 2 would save more, but [views of one item](bug-row-codes-discard-views.md) need 4, and this dataset cannot show that.
 - Omitting the far lists would be blind to exactly the queries that audits exist for.

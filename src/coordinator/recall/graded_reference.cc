@@ -8,17 +8,17 @@ namespace sivf {
 namespace {
 
 // The near lists per list of the default search.
-constexpr uint32_t kNearListFactor = 8;
+constexpr uint32_t kNearListFactor = 16;
 constexpr double kMaxNearListShare = 0.25;
 constexpr uint64_t kMinRowCount = 4'000'000;
 
-// GetCalibrationReferenceMargins turns these into twice the default bounds of
-// lists, and the default ones.
+// GetCalibrationReferenceMargins turns these into 2 and 1.25 times the default
+// margin of lists.
 constexpr float kNearListMargin = 1.6F;
-constexpr float kFarListMargin = 0.8F;
+constexpr float kFarListMargin = 1;
 
-// The default bounds lose a few percent of the hits in the far lists. Up to
-// this share of such hits, that is about 0.001 of all.
+// Hits in far lists are the likeliest to lie beyond a bound, so a greater share
+// of them suggests that others were lost.
 constexpr double kMaxFarHitShare = 1.0 / 32;
 
 }  // namespace

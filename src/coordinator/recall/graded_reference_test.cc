@@ -60,8 +60,8 @@ class GradedReferenceTest : public testing::Test {
 };
 
 TEST_F(GradedReferenceTest, FindsNearRowsBeyondDefaultBoundsAndASingleFarRow) {
-  rows_[3] = {.list_rank = 7 * kProbeCount, .min_list_margin = 1.9F};
-  rows_[9] = {.list_rank = 100 * kProbeCount, .min_list_margin = 0.99F};
+  rows_[3] = {.list_rank = 15 * kProbeCount, .min_list_margin = 1.9F};
+  rows_[9] = {.list_rank = 100 * kProbeCount, .min_list_margin = 1.2F};
   ExpectTrueNeighbors();
   EXPECT_EQ(wide_search_count_, 0);
 }
@@ -82,8 +82,8 @@ TEST_F(GradedReferenceTest, RequiresManyRowsAndMostlyFarLists) {
     segment.set_list_end(4096);
     return AllowsGradedReference(SegmentLayout(manifest), probe_count);
   };
-  EXPECT_TRUE(allows(10'000'000, 128));
-  EXPECT_FALSE(allows(10'000'000, 129));
+  EXPECT_TRUE(allows(10'000'000, 64));
+  EXPECT_FALSE(allows(10'000'000, 65));
   EXPECT_FALSE(allows(10'000'000, 0));
   EXPECT_FALSE(allows(1'000'000, 10));
 }
