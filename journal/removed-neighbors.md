@@ -30,6 +30,21 @@ The decision must not depend on thresholds or timing:
 - A row in a delete bitmap was skipped unread. It is now read while its bound is among the lowest four, so that its key is the same before and after a fold.
 - An [early search](early-search.md) adds the keys of the candidates that it removes, and is repeated if the decision then changes.
 
+## Measurements
+
+The share of queries with a further round, with the reports of removed rows turned off and on in one commit:
+
+| Data | Off | On |
+|---|---|---|
+| 1M `embedding` rows on 24 workers, 150 queries/s beside 230 writes/s, three alternating runs of 20 s | 3.5, 2.2, 2.4% | 0.09, 0.08, 0.16% |
+| The same collection, the same 2,500 queries | 1.7%, 219.7 lists | 0.12%, 217.5 lists |
+| 500,000 real embeddings of image patches, 1% of them deleted, the same 2,500 queries | 10.9%, 77.3 lists | 4.9%, 76.5 lists |
+
+On 40 machines, together with the end of the short first round, further rounds fell from 20% to 0.2% of the queries at 1,200 queries/s.
+Queries of a deleted category had a recall of 0.987, 0.980 and 0.996 at `k` = 1, 10 and 50 before compaction, and 0.996, 0.981 and 0.996 after it.
+
+The other queries lose the 0.2% of recall that the doublings added beyond the calibrated level. A segment without codes is no longer screened in batches while its removed rows are reported.
+
 ## What remains
 
 Once merges have dropped a list's worth of rows, every query has the sensitive check again, for good. Avoiding that needs a count of dropped rows per list that survives rewrites and retrainings.

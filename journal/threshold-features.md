@@ -61,6 +61,22 @@ The large trace in its order, from query 4,000 on:
   Distant workers return only 2 to 7 rows anyway. Not built.
 - **A seed round** on the worker of the nearest list yields the rank 111, and about the same together with a prediction for 1 in 256. That saves 60 reads, or about 0.1 ms, for a round trip of 5 to 7 ms.
 
+## Measurements
+
+Stored rows read, and repetitions, per query. The first two lines are three alternating runs of 20 s at 200 queries/s on one loaded machine, with the small trace's collection.
+They include hedges and the warm-up. The others are single runs.
+
+| Data | Reads before | After | Repeated before | After |
+|---|---|---|---|---|
+| `embedding`, uniform | 241, 243, 258 | 212, 187, 200 | 1.6, 1.3, 1.5% | 0.7, 0.5, 0.4% |
+| `embedding`, Zipf | 235, 226, 230 | 184, 190, 180 | 0.9, 0.9, 0.9% | 0.2, 0.3, 0.4% |
+| 500,000 real embeddings of image patches on 16 workers, the same 2,500 queries | 303 | 247 | 1.2% | 1.2% |
+| 60M rows on 40 machines at 1,200 queries/s; the builds also differed in other changes | 493 | 352 | 0.9% | 0.4% |
+
+We did not find out why the patches' repetitions stayed at 1.2%. Their first rounds may hold fewer than `k` rows, or the margin may be at its limit.
+
+A perfect prediction would save about 190 more reads and 4,500 refinements per query in the large trace, or 0.6 ms of its warm scans. That is what remains.
+
 ## Tests
 
 The simulations ask for one repetition in 16, since they have too few queries to meet one in 256 reliably.
