@@ -39,6 +39,7 @@ The share of queries with a further round, with the reports of removed rows turn
 | 1M `embedding` rows on 24 workers, 150 queries/s beside 230 writes/s, three alternating runs of 20 s | 3.5, 2.2, 2.4% | 0.09, 0.08, 0.16% |
 | The same collection, the same 2,500 queries | 1.7%, 219.7 lists | 0.12%, 217.5 lists |
 | 500,000 real embeddings of image patches, 1% of them deleted, the same 2,500 queries | 10.9%, 77.3 lists | 4.9%, 76.5 lists |
+| The same with 500,000 real text embeddings | 10.8%, 178.5 lists | 3.8%, 172.7 lists |
 
 On 40 machines, together with the end of the short first round, further rounds fell from 20% to 0.2% of the queries at 1,200 queries/s.
 Queries of a deleted category had a recall of 0.987, 0.980 and 0.996 at `k` = 1, 10 and 50 before compaction, and 0.996, 0.981 and 0.996 after it.

@@ -71,9 +71,12 @@ They include hedges and the warm-up. The others are single runs.
 | `embedding`, uniform | 241, 243, 258 | 212, 187, 200 | 1.6, 1.3, 1.5% | 0.7, 0.5, 0.4% |
 | `embedding`, Zipf | 235, 226, 230 | 184, 190, 180 | 0.9, 0.9, 0.9% | 0.2, 0.3, 0.4% |
 | 500,000 real embeddings of image patches on 16 workers, the same 2,500 queries | 303 | 247 | 1.2% | 1.2% |
+| 500,000 real text embeddings, likewise; nothing was tuned on them | 236 | 229 | 1.4% | 0.8% |
 | 60M rows on 40 machines at 1,200 queries/s; the builds also differed in other changes | 493 | 352 | 0.9% | 0.4% |
 
 We did not find out why the patches' repetitions stayed at 1.2%. Their first rounds may hold fewer than `k` rows, or the margin may be at its limit.
+
+The earlier first fit has a price: the first 500 text queries read 264 rows instead of 192, since a young model is looser than a seed round.
 
 A perfect prediction would save about 190 more reads and 4,500 refinements per query in the large trace, or 0.6 ms of its warm scans. That is what remains.
 
