@@ -34,6 +34,8 @@ takes tens of milliseconds, and one of theirs about two. The [timeline](main-job
 | That, and variant 1 of the pauses below | | 241; 279; 1,387 |
 
 A worker now runs them on the background threads from a million rows. Smaller calibrations have short steps, and would only wait behind builds.
+That was wrong for 768 dimensions, so the limit is now 100,000 rows. One-thread nodes on four loaded cores held 300,000 × 768 rows, and got 400 searches and 1,500 writes per second for 70 s; a recalibration began after about 35 s.
+In three alternating runs, 944, 614 and 1,404 searches failed with the calibration on the query threads, and none on the background threads. The worst 5 s windows then still had a p99 of 118, 264 and 327 ms.
 A third queue of the query threads was not built: with no search waiting for an instant, all threads could begin a long step.
 
 ## Pauses

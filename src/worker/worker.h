@@ -29,7 +29,7 @@ struct WorkerOptions {
   // From this size of a collection, a calibration's scans run on the background
   // threads, since one step of them would occupy a query thread for tens of
   // milliseconds. See journal/background-scheduling.md.
-  uint64_t min_background_calibration_row_count = 1'000'000;
+  uint64_t min_background_calibration_row_count = 100'000;
   // Segments up to this total size are locked in memory, so that no query waits
   // for a row that the kernel evicted. Off by default, because locked memory is
   // lost to other processes; set it on a dedicated machine whose rows fit. See
