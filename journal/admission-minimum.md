@@ -4,7 +4,7 @@
 then gives 235 ms. So an overloaded cluster kept its throughput, and answered nearly everything late.
 
 **Method.** `ManyCoordinatorsTest` has 22 coordinators and 400 FIFO workers in virtual time; a search asks 20. Up to 5,400 searches/s, 99% take under 80 ms.
-Twice that is offered. It is a model, and no cluster was measured.
+Twice that is offered. It is a model.
 
 | The minimum falls while most searches exceed | Answered/s | Within 80 ms |
 |---|---|---|
@@ -17,4 +17,7 @@ Twice that is offered. It is a model, and no cluster was measured.
 - **The third row passed a test of 9 s.** With multiplicative steps in both directions, the coordinators' minimums drifted apart. One reached four, took the others' queue for
   the unloaded latency, and raised the latency for all.
 - That still happens with 50 coordinators in the model, whose share is seven searches each. They then behave like the first row.
+- **Any refusal was too weak a sign of overload.** On 40 machines at 3,000 queries/s, with a third of the workers' time idle, 9% of the searches were refused, against 2% before; audits differed between those runs.
+  Their latency came from stalls, which a lower limit does not cure, and the lower limit caused the next refusals. The threshold now falls only while a quarter of the searches are refused, as a mean over 0.8 s. Without that mean, a model with an
+  idle latency of 210 ms lost a third of its throughput. With it, twice the capacity gets 4,860 to 5,070 timely answers per second, and **1.2 to 1.5 times the capacity is answered late, as before**.
 - A node that was idle for a second admits 64 again. Clusters of up to seven workers are unchanged.

@@ -17,12 +17,14 @@ constexpr int kMinLateIntervalCount = 4;
 // A request is overdue at this multiple of the target latency. By default, that
 // is about half of its timeout.
 constexpr int kOverdueLatencyFactor = 8;
-// During refusals, it is also overdue above both the target and this multiple
-// of the unloaded latency.
+// While a node refuses this share of its requests, one is also overdue above
+// both the target and this multiple of the unloaded latency. Fewer refusals may
+// stem from stalls, which a lower limit would not cure.
+constexpr double kMinOverloadRefusedShare = 0.25;
 constexpr double kQueuedLatencyFactor = 1.5;
 
-// A falling unloaded latency averages about this many intervals.
-constexpr int kAveragedIntervalCount = 4;
+// A moving average spans about this many intervals.
+constexpr int kAveragedIntervalCount = 8;
 
 // After this time without a request, an overload has ended.
 constexpr Duration kMaxIdleTime = 1s;
@@ -44,7 +46,7 @@ bool AdmissionController::TryAdmit(CollectionId collection_id,
   if (!requests_.HasRoom(collection_id, 1, limit, 2 * limit) ||
       !bytes_.HasRoom(collection_id, byte_count, kMaxSearchBytes,
                       2 * kMaxSearchBytes)) {
-    has_refused_ = true;
+    ++refused_count_;
     return false;
   }
   requests_.AddUsage(collection_id, 1);
@@ -67,16 +69,20 @@ void AdmissionController::Release(CollectionId collection_id,
   if (now - interval_start_ < kInterval) return;
   UpdateMinLimit();
   UpdateLimit(now - std::exchange(interval_start_, now));
+  const double refused_share =
+      static_cast<double>(refused_count_) /
+      static_cast<double>(refused_count_ + completed_count_);
+  refused_share_ += (refused_share - refused_share_) / kAveragedIntervalCount;
   completed_count_ = 0;
   overdue_count_ = 0;
   latency_sum_ = {};
   uncapped_latency_sum_ = {};
-  had_refused_ = std::exchange(has_refused_, false);
+  refused_count_ = 0;
 }
 
 Duration AdmissionController::GetOverdueLatency() const {
   const Duration max_latency = kOverdueLatencyFactor * target_latency_;
-  if (!had_refused_) return max_latency;
+  if (refused_share_ < kMinOverloadRefusedShare) return max_latency;
   return std::clamp(std::chrono::duration_cast<Duration>(kQueuedLatencyFactor *
                                                          unloaded_latency_),
                     target_latency_, max_latency);
@@ -108,12 +114,14 @@ void AdmissionController::UpdateLimit(Duration elapsed) {
   const double correction =
       std::sqrt(count * Seconds(target_latency_) / Seconds(latency_sum_));
   late_interval_count_ = correction < 1 ? late_interval_count_ + 1 : 0;
-  if (late_interval_count_ >= (has_refused_ ? 1 : kMinLateIntervalCount)) {
+  if (late_interval_count_ >=
+      (refused_count_ > 0 ? 1 : kMinLateIntervalCount)) {
     limit_ = std::min(
         limit_ * std::max(correction, kMaxReduction),
         kMaxGrowth * peak_throughput_ * Seconds(target_latency_).count());
   } else if (correction >= 1) {
-    limit_ *= has_refused_ ? std::min(correction, kMaxGrowth) : kMaxGrowth;
+    limit_ *=
+        refused_count_ > 0 ? std::min(correction, kMaxGrowth) : kMaxGrowth;
   }
   limit_ = std::clamp<double>(limit_, min_limit_, kMaxLimit);
 }

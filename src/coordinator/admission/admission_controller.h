@@ -54,7 +54,7 @@ class AdmissionController {
   int late_interval_count_ = 0;  // Consecutive ones.
   // An estimate of the mean latency that a lower limit would not reduce.
   Duration unloaded_latency_{};
-  bool had_refused_ = false;  // In the last interval.
+  double refused_share_ = 0;  // A moving average over intervals.
 
   // The current interval.
   MonotonicTime interval_start_;
@@ -62,7 +62,7 @@ class AdmissionController {
   size_t overdue_count_ = 0;  // Of those, and only among many workers.
   Duration latency_sum_{};
   Duration uncapped_latency_sum_{};
-  bool has_refused_ = false;
+  size_t refused_count_ = 0;
 };
 
 }  // namespace sivf

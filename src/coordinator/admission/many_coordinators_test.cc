@@ -101,6 +101,15 @@ TEST_F(ManyCoordinatorsTest, KeepsThroughputIfUnloadedLatencyExceedsTarget) {
   EXPECT_EQ(OfferLoad(kCapacity, 3).refused, 0);
 }
 
+TEST_F(ManyCoordinatorsTest, KeepsItsMinimumWhileItRefusesFewSearches) {
+  // A coordinator then has about kMinLimit searches in progress.
+  network_delay_ = 210ms;
+  OfferLoad(kCapacity, 1);
+  for (int second = 0; second < 10; ++second) {
+    EXPECT_GT(OfferLoad(kCapacity, 1).answered, kCapacity * 9 / 10) << second;
+  }
+}
+
 TEST_F(ManyCoordinatorsTest, AdmitsABurstOnAnIdleNodeAfterAnOverload) {
   OfferLoad(2 * kCapacity, 4);
   AdvanceTime(2s);
