@@ -32,6 +32,8 @@ struct CoordinatorOptions {
   Duration max_batch_delay = 24ms;
   // The mean latency above which a node sheds load.
   Duration target_latency = 60ms;
+  // See StepDispatcher. It suits a node whose loop serves only its own clients.
+  bool runs_steps_inline = false;
   // Scans the nearest lists first, and sends their threshold with the others.
   bool seeds_thresholds = true;
   // Replaces that round by a ThresholdPredictor where it is accurate.

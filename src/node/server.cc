@@ -184,6 +184,8 @@ absl::Status RunServer(ServerOptions options) {
                         GetLocalEtcdUrls(options, http_address));
   SIVF_ASSIGN_OR_RETURN(const auto local_etcd,
                         LocalEtcdMonitor::Start(loop, etcd, local_etcd_urls));
+  options.node.coordinator.runs_steps_inline =
+      !registration.is_worker() && !registration.is_log_replica();
   options.node.coordinator.check_local_etcd = [&] {
     return local_etcd->CheckMembers();
   };

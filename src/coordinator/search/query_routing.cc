@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/async.h"
-#include "coordinator/fanout/query_chunks.h"
 
 namespace sivf {
 namespace {
@@ -17,16 +16,44 @@ constexpr size_t kMaxInlineListCount = 50'000;
 // The same for applying the probe rule to ranked lists.
 constexpr size_t kMaxInlineRankedListCount = 2500;
 
-// Calls `body` for chunks of `plans` on the executor.
+Picoseconds EstimateRoutingTime(const SearchSetup& setup,
+                                std::span<QueryPlan* const> plans) {
+  // The bytes of a list's sketch. No other rule takes less time per list.
+  constexpr size_t kMinListByteCount = 40;
+  // For each ranked list, this many are scored, and the rule evaluates one.
+  constexpr size_t kScoresPerRank = 3;
+  constexpr Duration kRankTime = 150ns;
+  size_t rank_count = 0;
+  for (const QueryPlan* plan : plans) {
+    rank_count += plan->GetNextStep() == SearchStep::kApplyRule
+                      ? plan->GetRankingDepth()
+                      : plan->GetRange().end;
+  }
+  Picoseconds time{};
+  for (const auto& model :
+       setup.rule.has_value() ? setup.rule->models : setup.models) {
+    const size_t dimension = model->GetDimension();
+    const size_t list_byte_count = model->GetRule() == RoutingRule::kShortlist
+                                       ? kMinListByteCount
+                                       : std::max(kMinListByteCount, dimension);
+    time += (plans.size() * model->GetListCount() * list_byte_count *
+             kStepByteTime) +
+            (rank_count *
+             (kRankTime + (kScoresPerRank * dimension * kStepByteTime)));
+  }
+  return time;
+}
+
+// Calls `body` for chunks of `plans`, perhaps on other threads.
 Task<absl::Status> RouteChunks(
-    const SearchContext& context, MonotonicTime deadline,
-    std::span<QueryPlan* const> plans,
+    const SearchContext& context, const SearchSetup& setup,
+    MonotonicTime deadline, std::span<QueryPlan* const> plans,
     absl::FunctionRef<void(std::span<QueryPlan* const>)> body) {
   if (plans.empty()) co_return absl::OkStatus();
   const StageTimer timer(context.loop, context.metrics.stages.routing);
-  const bool is_finished = co_await RunQueryChunks(
-      context.loop, SelectStepExecutor(context.executor, plans.size()),
-      plans.size(), deadline,
+  const bool is_finished = co_await context.steps.RunStep(
+      context.loop, context.executor, plans.size(),
+      EstimateRoutingTime(setup, plans), deadline,
       [&](size_t begin, size_t count) { body(plans.subspan(begin, count)); });
   if (is_finished) co_return absl::OkStatus();
   co_return absl::DeadlineExceededError("the deadline passed during routing");
@@ -96,7 +123,7 @@ Task<absl::Status> RankLists(const SearchContext& context,
             (input.position.has_value() || !plan->NeedsPosition()));
   });
   co_return co_await RouteChunks(
-      context, deadline, plans,
+      context, setup, deadline, plans,
       [&](std::span<QueryPlan* const> chunk) { RankChunk(setup, chunk); });
 }
 
@@ -143,10 +170,10 @@ Task<absl::Status> ApplyProbeRule(const SearchContext& context,
   }
   if (auto permit = context.extra_lists.TryAcquire(unadmitted_list_count)) {
     permits.push_back(*std::move(permit));
-    co_return co_await RouteChunks(context, deadline, plans, apply_rule);
+    co_return co_await RouteChunks(context, setup, deadline, plans, apply_rule);
   }
   co_return co_await RouteChunks(
-      context, deadline, plans, [&](std::span<QueryPlan* const> chunk) {
+      context, setup, deadline, plans, [&](std::span<QueryPlan* const> chunk) {
         std::vector<QueryPlan*> unadmitted;
         std::ranges::remove_copy_if(chunk, std::back_inserter(unadmitted),
                                     is_admitted);
@@ -202,7 +229,7 @@ Task<absl::Status> RankListsEarly(const SearchContext& context, ReadScope scope,
   QueryPlans plans(setup, inputs);
   const auto rank_chunk = setup.rule.has_value() ? RankChunkForRule : RankChunk;
   co_return co_await RouteChunks(
-      context, scope.deadline, plans.GetPointers(),
+      context, setup, scope.deadline, plans.GetPointers(),
       [&](std::span<QueryPlan* const> chunk) { rank_chunk(setup, chunk); });
 }
 

@@ -5,6 +5,7 @@
 #include "base/semaphore.h"
 #include "coordinator/fanout/fanout_driver.h"
 #include "coordinator/fanout/tail_fanout.h"
+#include "coordinator/search/step_dispatcher.h"
 #include "coordinator/search/threshold_predictor.h"
 #include "metadata/model_source.h"
 #include "service/metrics.h"
@@ -25,6 +26,7 @@ struct SearchContext {
   mutable Semaphore extra_lists;
   bool seeds_thresholds = true;
   bool predicts_thresholds = true;
+  mutable StepDispatcher steps{};
 };
 
 }  // namespace sivf

@@ -7,7 +7,6 @@
 #include <utility>
 
 #include "absl/container/flat_hash_map.h"
-#include "coordinator/fanout/query_chunks.h"
 #include "kernels/top_k.h"
 #include "metadata/probe_inputs.h"
 
@@ -130,6 +129,28 @@ void MergeChunk(const TailMerge& merge, std::span<QueryPlan* const> plans,
   }
 }
 
+Picoseconds EstimateMergeTime(const TailMerge& merge, size_t query_count) {
+  // Filters and attribute records have no useful bound.
+  if (!merge.options.compiled_filter.empty() ||
+      merge.options.includes_attributes) {
+    return Picoseconds::max();
+  }
+  // The projected screen reads a quarter of the components, and so many queries
+  // double the time of a pass.
+  constexpr size_t kComponentsPerByte = 4;
+  constexpr size_t kMinRowByteCount = 32;
+  constexpr double kQueriesPerPass = 4;
+  constexpr Duration kHitTime = 500ns;
+  const size_t byte_count =
+      merge.snapshot.tail.GetStoredRowCount() *
+      std::max(
+          kMinRowByteCount,
+          merge.snapshot.manifest->settings().dimension() / kComponentsPerByte);
+  return (byte_count * kStepByteTime *
+          (1 + (static_cast<double>(query_count) / kQueriesPerPass))) +
+         (query_count * merge.options.k * kHitTime);
+}
+
 void CountQuery(QueryPlan& plan, const SearchOptions& options,
                 CoordinatorMetrics& metrics) {
   if (plan.IsRoutingShared()) {
@@ -178,9 +199,10 @@ Task<absl::Status> MergeTail(
         candidates.empty() ? candidates : candidates.subspan(begin, count),
         std::span(results).subspan(begin, count));
   };
-  if (!co_await RunQueryChunks(
-          context.loop, SelectStepExecutor(context.executor, plans.size()),
-          plans.size(), merge.deadline, merge_chunk)) {
+  if (!co_await context.steps.RunStep(context.loop, context.executor,
+                                      plans.size(),
+                                      EstimateMergeTime(merge, plans.size()),
+                                      merge.deadline, merge_chunk)) {
     co_return absl::DeadlineExceededError(
         "the deadline passed during the tail scan");
   }
