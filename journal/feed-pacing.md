@@ -47,6 +47,13 @@ The stolen time also differed, 17 against 13%, so the latency is only indicative
 - A replica has up to 16 children instead of 8.
 - Behind a paused relay, the first large entry arrives 0.5 ms per kB later.
 
+## Idle connections between workers
+
+With the feed paced, half of an idle worker's packets were heartbeats on interactive connections that had carried a few calls at its start. Most led to the same ten workers, whose share thus grows with the cluster.
+A worker without another role now closes those after 90 s, [like its bulk connections](large-fan-out.md#idle-connections), if it knew over 64 peers when it connected. Its next call to that peer needs a handshake.
+
+On one machine with 100 workers that started one after another, 1,437 idle connections between workers became 800, in one run each. The rest belong to the workers that started first.
+
 ## Flushes into many shards
 
 A flush builds a segment per shard, and its commit repeats all running searches. With 1,600 shards, the age limit of 60 s made segments of seven rows. It is now a quarter of a second per shard, so the limit of 64 MiB decides there:

@@ -43,11 +43,15 @@ inline constexpr StoreIntervals kDefaultStoreIntervals{3s,  500ms, 1s,
 inline constexpr StoreIntervals kPureWorkerStoreIntervals{12s, 2s, 8s,
                                                           4ms, 5s, 1500ms};
 
+inline bool IsPureWorker(const proto::NodeRegistration& node) {
+  return node.is_worker() && !node.is_coordinator() && !node.is_log_replica() &&
+         !node.is_controller();
+}
+
 inline const StoreIntervals& GetStoreIntervals(
     const proto::NodeRegistration& node) {
-  const bool is_pure_worker = node.is_worker() && !node.is_coordinator() &&
-                              !node.is_log_replica() && !node.is_controller();
-  return is_pure_worker ? kPureWorkerStoreIntervals : kDefaultStoreIntervals;
+  return IsPureWorker(node) ? kPureWorkerStoreIntervals
+                            : kDefaultStoreIntervals;
 }
 
 }  // namespace sivf

@@ -15,6 +15,7 @@
 #include "cluster/etcd_store.h"
 #include "cluster/local_etcd_monitor.h"
 #include "cluster/release_check.h"
+#include "cluster/store_intervals.h"
 #include "kernels/instruction_set.h"
 #include "node/api_key_sources.h"
 #include "node/data_directory_claim.h"
@@ -177,9 +178,12 @@ absl::Status RunServer(ServerOptions options) {
       ComputeDirectoryLockId(options.data_directory));
   registration.set_instance_id(
       ComputeInstanceId(options.rpc_address, registration.rpc_address()));
-  SIVF_ASSIGN_OR_RETURN(const std::unique_ptr<Transport> transport,
-                        TcpTransport::Listen(loop, node_id, options.rpc_address,
-                                             {.tls = security.cluster_tls}));
+  SIVF_ASSIGN_OR_RETURN(
+      const std::unique_ptr<Transport> transport,
+      TcpTransport::Listen(
+          loop, node_id, options.rpc_address,
+          {.closes_idle_interactive_connections = IsPureWorker(registration),
+           .tls = security.cluster_tls}));
   SIVF_ASSIGN_OR_RETURN(const auto local_etcd_urls,
                         GetLocalEtcdUrls(options, http_address));
   SIVF_ASSIGN_OR_RETURN(const auto local_etcd,

@@ -353,7 +353,8 @@ class TcpTransportImpl final : public TcpTransport {
                                  : options.interactive_silence_timeout,
           .max_queued_bytes = options.max_queued_bytes};
       const bool has_idle_timeout =
-          traffic_class == TrafficClass::kBulk &&
+          (traffic_class == TrafficClass::kBulk ||
+           options.closes_idle_interactive_connections) &&
           peers_.size() > options.max_peer_count_without_idle_timeout;
       connection = std::make_shared<OutboundConnection>(
           loop_, limits, node_id,

@@ -26,6 +26,9 @@ struct TcpTransportOptions {
   // journal/large-fan-out.md.
   size_t max_peer_count_without_idle_timeout = 64;
   Duration bulk_idle_timeout = 90s;
+  // Applies that to interactive connections too. It suits a node whose calls
+  // can afford a handshake, unlike the searches of a coordinator.
+  bool closes_idle_interactive_connections = false;
   // Per connection and direction. One message may exceed it.
   size_t max_queued_bytes = size_t{128} << 20;
   // The total of the incomplete requests of all connections.

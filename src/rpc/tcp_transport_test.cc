@@ -209,6 +209,26 @@ TEST_F(TcpTransportTest, ClosesAnIdleBulkConnectionOnlyWithManyPeers) {
   }
 }
 
+TEST_F(TcpTransportTest, ClosesAnIdleInteractiveConnectionOnlyIfConfigured) {
+  for (const bool is_configured : {false, true}) {
+    // While it has the one permitted connection, the server closes any other.
+    RestartTransports({.heartbeat_interval = 10ms,
+                       .max_peer_count_without_idle_timeout = 0,
+                       .bulk_idle_timeout = 1ms,
+                       .closes_idle_interactive_connections = is_configured,
+                       .max_inbound_connection_count = 1});
+    EXPECT_EQ(Await(StartCall(kEcho, "a")), Response("a"));
+    const MonotonicTime deadline =
+        loop_.GetTime() + (is_configured ? kLongTimeout : 100ms);
+    bool is_closed = false;
+    while (!is_closed && loop_.GetTime() < deadline) {
+      loop_.RunTask(SleepFor(loop_, 10ms));
+      is_closed = Await(StartCall(kBulkEcho, "")).ok();
+    }
+    EXPECT_EQ(is_closed, is_configured);
+  }
+}
+
 TEST_F(TcpTransportTest, ReconnectsForACallAfterTheIdleTimeout) {
   RestartTransports({.heartbeat_interval = 1ms,
                      .max_peer_count_without_idle_timeout = 0,
