@@ -60,7 +60,9 @@ The calibration's reference now uses 1.25 times the measured margin in place of 
 ## The first round of a few lists
 
 If the estimate put 85% of the hits in at most four lists, the first round scanned only twice as many. At `k` = 50, that applied to 11.6% of the queries on 60M rows, and 93% of those needed a second round.
-It now applies only up to `k` = 25. On 500,000 image patches, that costs 1 to 8% more lists.
+From 256 shards on, unfiltered searches now have it only up to `k` = 25.
+
+We first removed it for a greater `k` at any size. That cost 1 to 8% more lists on 500,000 image patches. But on the recall suite's `categories`, it doubled the scanned rows, and a filtered case failed its limit of 42% with 48%.
 
 ## More lists
 

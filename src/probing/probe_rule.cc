@@ -52,13 +52,14 @@ constexpr uint32_t kFilteredKFactor = 4;
 
 // If this share of the hits lies in a few of the needed lists, the hits
 // are usually all there, as for a copy of a stored row. The first round then
-// scans only a multiple of those few. For a greater k, over nine in ten of
-// these searches needed a further round.
-constexpr uint32_t kMaxCoreK = 25;
+// scans only a multiple of those few.
 constexpr double kCoreShare = 0.85;
 constexpr size_t kMaxCoreCount = 4;
 constexpr size_t kMinCoreFactor = 6;
 constexpr size_t kCoreMultiple = 2;
+// For more hits, most of those searches need a further round, unless the rows
+// lie in separate clusters. With many shards, that costs more than the lists.
+constexpr uint32_t kMaxShardedCoreK = 25;
 
 // Of the rows of the scanned lists.
 constexpr double kMaxFewMatchShare = 0.25;
@@ -558,13 +559,23 @@ class ProbeRule {
     }
     if (!IsFirstRound()) {
       count = std::min(count, scanned_list_count_ * (kMaxGrowthFactor - 1));
-    } else if (goal_.k <= kMaxCoreK && core_count <= kMaxCoreCount &&
+    } else if (MayScanCoreFirst() && core_count <= kMaxCoreCount &&
                count > kMinCoreFactor * core_count) {
       count = kCoreMultiple * core_count;
     }
     for (const uint32_t index : DropShards(estimate, lists, count)) {
       is_selected[lists[index].id] = true;
     }
+  }
+
+  bool HasManyShards() const {
+    return std::ranges::any_of(models_, [](const ListStatistics& statistics) {
+      return statistics.shard_boundaries.size() > kMinDroppingShardCount;
+    });
+  }
+
+  bool MayScanCoreFirst() const {
+    return goal_.k <= kMaxShardedCoreK || goal_.has_filter || !HasManyShards();
   }
 
   // Requires a single model. Without a shard map, all lists share one shard.
@@ -582,8 +593,7 @@ class ProbeRule {
                                    std::span<const Candidate> lists,
                                    size_t count) const {
     // The ranks that one model needs are scanned in any shard of another.
-    if (models_.size() > 1 ||
-        models_.front().shard_boundaries.size() <= kMinDroppingShardCount) {
+    if (models_.size() > 1 || !HasManyShards()) {
       std::vector<uint32_t> indexes(count);
       std::iota(indexes.begin(), indexes.end(), 0);
       return indexes;

@@ -88,17 +88,21 @@ TEST(ProbeRuleTest, ScansMoreListsForAGreaterKTargetOrLevel) {
   }
 }
 
-TEST(ProbeRuleTest, ScansOnlyTheCoreListsFirstOnlyForASmallK) {
+TEST(ProbeRuleTest, ManyShardsRestrictAFirstRoundOfCoreListsToASmallK) {
   TestLists lists;
+  std::vector<ListId> boundaries(kListCount + 1);
+  std::iota(boundaries.begin(), boundaries.end(), 0);
   size_t shortened_count = 0;
   for (uint64_t seed = 2; seed < 100; ++seed) {
     lists.query = GenerateVectors(1, seed, 1);
-    const auto count_lists = [&](uint32_t k) {
+    const auto count_lists = [&](uint32_t k, std::span<const ListId> shards) {
+      lists.statistics.shard_boundaries = shards;
       return lists.Decide(MakeGoal(k, 22)).ranks.size();
     };
-    // The estimates of adjacent k are nearly equal.
-    if (count_lists(26) > 2 * count_lists(25)) ++shortened_count;
-    EXPECT_LT(count_lists(27), 2 * count_lists(26)) << "seed=" << seed;
+    // No shard of a single list can be dropped.
+    EXPECT_EQ(count_lists(25, boundaries), count_lists(25, {}));
+    if (count_lists(26, boundaries) > 2 * count_lists(26, {}))
+      ++shortened_count;
   }
   EXPECT_GT(shortened_count, 0);
 }
