@@ -25,6 +25,15 @@ Duration GetToleratedWork(const ReadTargets& targets, size_t cover_size) {
                   SegmentFanout::kMaxCoverWork);
 }
 
+// Returns how long a request must be overdue for a hedge to a holder with
+// `overhead`. The hedge should win, and it also delays the requests in the
+// holder's queue, whose number grows with `overhead`. See
+// journal/slow-workers.md.
+Duration GetMinOverdueTime(Duration overhead) {
+  return std::chrono::duration_cast<Duration>(
+      overhead * (1 + (1.0 * overhead / WorkerTracker::kMaxHedgeDelay)));
+}
+
 }  // namespace
 
 std::vector<const proto::SegmentInfo*> GetSegments(const ReadTargets& targets) {
@@ -308,8 +317,6 @@ bool SegmentFanout::TryChargeHedge(const Attempt& attempt, MonotonicTime now) {
   return !AreOtherHoldersBacklogged(attempt) || tracker_.TryChargeHedge();
 }
 
-// A hedge to a holder that is as slow rarely wins, and lengthens the queue that
-// delays the other reads. See journal/slow-workers.md.
 bool SegmentFanout::HasFasterHolders(const Attempt& attempt,
                                      MonotonicTime now) const {
   const Duration overdue_time = now - attempt.start_time - attempt.work;
@@ -318,7 +325,8 @@ bool SegmentFanout::HasFasterHolders(const Attempt& attempt,
         return std::ranges::any_of(
             target.group->node_ids, [&](const NodeId& node_id) {
               return node_id != attempt.node_id &&
-                     tracker_.PredictOverhead(node_id, now) <= overdue_time;
+                     GetMinOverdueTime(tracker_.PredictOverhead(
+                         node_id, now)) <= overdue_time;
             });
       });
 }

@@ -150,7 +150,7 @@ class SegmentFanout {
   bool TryChargeHedge(const Attempt& attempt, MonotonicTime now);
 
   // Returns whether each target of `attempt` has another holder that is
-  // expected to answer in less time than the attempt is overdue.
+  // expected to answer in much less time than the attempt is overdue.
   bool HasFasterHolders(const Attempt& attempt, MonotonicTime now) const;
 
   // Returns whether a target of `attempt` has no other holder that could answer

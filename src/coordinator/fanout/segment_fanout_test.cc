@@ -182,10 +182,11 @@ TEST_F(SegmentFanoutTest, DelaysAHedgeByTheLatencyOfASlowHolder) {
   tracker_.RecordResponse("b", 1ms, 41ms, kStart);
   const Duration overhead = tracker_.PredictOverhead("b", kStart);
   ASSERT_GT(overhead, 20ms);
+  ASSERT_LT(overhead, WorkerTracker::kMaxHedgeDelay);
   SegmentFanout fanout = StartFanout({"ab"});
-  fanout.HandleTimeout(kStart + overhead - WorkerTracker::kMinHedgeDelay);
+  fanout.HandleTimeout(kStart + overhead + 10ms);
   EXPECT_EQ(GetAskedNodes(fanout), "a");
-  fanout.HandleTimeout(kStart + overhead + SegmentFanout::kMessageWork);
+  fanout.HandleTimeout(kStart + (2 * overhead));
   EXPECT_EQ(GetAskedNodes(fanout), "ab");
 }
 
