@@ -229,6 +229,26 @@ TEST_F(SegmentFanoutTest, HedgesWithoutBudgetOnlyToAHolderWithoutABacklog) {
   EXPECT_EQ(GetAskedNodes(fanout), "ab");
 }
 
+TEST_F(SegmentFanoutTest, HedgesOnlyLateAndWithinBudgetIfFewWorkersAllLag) {
+  for (const std::string node_id : {"a", "b"}) {
+    tracker_.RecordRequest(node_id, 1ms, kStart);
+    tracker_.RecordRequest(node_id, 1s, kStart);
+    tracker_.RecordResponse(node_id, 1ms, 300ms, kStart);
+  }
+  SegmentFanout fanout = StartFanout({"ab"});
+  fanout.HandleTimeout(kStart + 240ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "a");
+  while (tracker_.TryChargeHedge()) {
+  }
+  fanout.HandleTimeout(kStart + 250ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "a");
+  for (size_t i = 0; i < WorkerTracker::kRequestsPerHedge; ++i) {
+    tracker_.AddHedgeCredit();
+  }
+  fanout.HandleTimeout(kStart + 260ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "ab");
+}
+
 TEST_F(SegmentFanoutTest, OnlyResponsesToFirstAttemptsEarnHedges) {
   while (tracker_.TryChargeHedge()) {
   }

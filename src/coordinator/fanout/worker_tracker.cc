@@ -43,6 +43,10 @@ Duration WorkerTracker::WorkerState::GetOverdueTime(MonotonicTime now) const {
                   now - last_activity_time - outstanding_work);
 }
 
+Duration WorkerTracker::WorkerState::GetBacklog() const {
+  return outstanding_work > Duration::zero() ? last_overhead : Duration::zero();
+}
+
 WorkerTracker::Cost WorkerTracker::GetCost(const NodeId& node_id,
                                            MonotonicTime now) const {
   const auto found = workers_.find(node_id);
@@ -66,8 +70,11 @@ Duration WorkerTracker::PredictOverhead(const NodeId& node_id,
                                         MonotonicTime now) const {
   const auto found = workers_.find(node_id);
   if (found == workers_.end()) return mean_overhead_;
-  return mean_overhead_ + GetRecentExcess(found->second, now) +
-         found->second.GetOverdueTime(now);
+  const WorkerState& worker = found->second;
+  // The mean is clamped, and lags behind a growing queue.
+  return std::max(mean_overhead_ + GetRecentExcess(worker, now),
+                  worker.GetBacklog()) +
+         worker.GetOverdueTime(now);
 }
 
 std::optional<Duration> WorkerTracker::FindMeanOverhead(
@@ -81,9 +88,7 @@ std::optional<Duration> WorkerTracker::FindMeanOverhead(
 bool WorkerTracker::IsBacklogged(const NodeId& node_id,
                                  Duration min_overhead) const {
   const auto found = workers_.find(node_id);
-  return !HasFewWorkers() && found != workers_.end() &&
-         found->second.outstanding_work > Duration::zero() &&
-         found->second.last_overhead >= min_overhead;
+  return found != workers_.end() && found->second.GetBacklog() >= min_overhead;
 }
 
 void WorkerTracker::RecordRequest(const NodeId& node_id, Duration work,

@@ -46,7 +46,7 @@ class WorkerTracker {
   std::optional<Duration> FindMeanOverhead(const NodeId& node_id) const;
 
   // Returns whether a request to the worker is outstanding, and its last
-  // response had at least `min_overhead`. Always false among few workers.
+  // response had at least the positive `min_overhead`.
   bool IsBacklogged(const NodeId& node_id, Duration min_overhead) const;
 
   // Each RecordRequest is followed by one RecordResponse or RecordFailure with
@@ -73,6 +73,8 @@ class WorkerTracker {
     // Returns how much longer it has been silent than its outstanding work
     // takes.
     Duration GetOverdueTime(MonotonicTime now) const;
+    // Returns `last_overhead`, or 0 if no request is outstanding.
+    Duration GetBacklog() const;
 
     Duration outstanding_work{};
     // How much its overhead exceeds that of all workers; may be negative.
