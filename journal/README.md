@@ -62,6 +62,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Pacing the log's feed](feed-pacing.md): fewer packets on idle workers, large entries, and flushes into many shards.
 - [The fan-out on 400 workers](large-fan-out.md): idle connections, the batch delay, and why the placement stays.
 - [One round on a small cover of holders](holder-cover.md): asking few workers.
+- [Slow workers among 400](slow-workers.md): a queueing model, and why fewer hedges are faster near capacity.
 - [A layout per fingerprint](layout-per-fingerprint.md): a narrow fan-out under two models.
 - [Dropping shards with few expected hits](shard-dropping.md): exchanging lists so that a query needs fewer shards.
 - [Waiting for the slowest worker](straggler-splitting.md): queries leave a batch that waits.

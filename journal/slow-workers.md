@@ -1,0 +1,55 @@
+# Slow workers among 400
+
+## Problem
+
+[On 400 workers](time-on-400-workers.md), p99 was 139 ms at 1,000 queries/s, and at 6,000/s the slowest machines queued while a fifth of the CPU time was idle. A query waits for 22 workers,
+and a tenth of the machines lose over 38% of their time in stalls. We suspected too few latency samples, an exhausted hedge budget and the lack of cancellation. In the model, the first two
+were no cause. **Near capacity, the hedges themselves saturate the slowest workers**, and the remaining tail comes from shards whose two holders are both slow.
+
+## The model
+
+`src/coordinator/fanout/fanout_benchmark.cc` runs the product's `SegmentFanout` and `WorkerTracker` in virtual time, with the product's placement, 400 workers and 22 coordinators.
+
+- Two workers share a machine. Its stolen share has the measured distribution, in log-normal slices with a mean of 3 to 9 ms, and rare ones of 100 to 200 ms. A round trip takes 3.4 ms.
+- A request costs 0.25 ms plus its share of the query's scans: 30 ms for release 0.4.0 ("costly"), or 6.5 ms, which makes about 12 ms per query.
+- It has no batches, disk reads or read index, and admission is a fixed number of queries per coordinator.
+
+With the former policy it saturates at 5,600 to 6,000 queries/s, against the measured 5,330 to 6,230. At 1,000/s it has p50 26 and p99 70 ms, against 31 and 139. Longer stalls fit that row,
+but not the empty fan-outs on the same machines, so we attribute the rest to the disk reads and seed rounds of that run. No setting reproduced the p99 of over 1 s at 3,000/s.
+**All figures below are the model's.** They rank options.
+
+## Decisions
+
+Each column adds one change to the previous one. Cells have three seeds.
+
+1. A hedge needs another holder whose predicted overhead *p* is less than the time by which the request is overdue. A holder's present silence counts in *p* and in replica choice.
+2. The request must be overdue by *p* (1 + *p* / 25 ms), since a hedge also delays the holder's queue.
+3. While a holder has requests outstanding, *p* is at least its last overhead. The budget for [late hedges to such a holder](bug-many-coordinators-overload-workers.md) applies among few workers too.
+   On four real workers, every second with a mean latency above 95 ms had 100 to 850 hedges, against at most 10 otherwise.
+
+| Scenario | Before | 1 | 2 | 3 |
+|---|---|---|---|---|
+| Costly, 1,000/s: p99, ms | 68, 71, 70 | 69, 71, 70 | 71, 76, 74 | 72, 77, 75 |
+| Costly, 3,000/s: p99 | 87, 88, 87 | 84, 86, 83 | 88, 92, 88 | 88, 90, 86 |
+| Costly, overload: answered per second | 5,608, 6,002, 5,690 | 6,059, 6,360, 6,112 | 6,652, 6,773, 6,738 | 6,684, 6,809, 6,826 |
+| 15,000/s, a paused worker: p99 | 608, 255, 790 | 240, 77, 76 | 172, 78, 77 | 165, 79, 78 |
+| 18,000/s: p99 | Over 1,000 | 1,005, 387, 1,002 | 119, 103, 97 | 116, 99, 99 |
+| Four workers, one paused: p99 | 28, 25, 49 | 26, 25, 50 | 26, 25, 50 | 27, 25, 50 |
+| Four workers, overload: answered per second | 836, 411, 1,086 | 904, 397, 1,091 | 913, 374, 1,085 | 1,397, 1,129, 1,557 |
+
+The price is about 5 ms of p99 on a lightly loaded cluster with slow machines, where more hedges would have been harmless.
+
+## Rejected
+
+These ran on earlier settings of the model, mostly at 14,000/s with a paused worker, where change 1 had p99 72, 88 and 74 ms.
+
+| Option | Result |
+|---|---|
+| Four times the hedge budget | Identical: the budget was never exhausted below overload. |
+| Hedging the slowest 12%, or after a fixed 12 ms | Two to three times the hedges, and the same p99. Without change 1, p99 rose from 208 to 377 ms at 12,000/s (one seed). |
+| Hedging while up to half of the round is outstanding | 68, 87, 77 against 70, 85, 74 |
+| No early hedges | At 18,000/s p99 was 174 to 183 ms: better than change 1 alone, worse than change 2. |
+| Weighing a worker's latency eight times more | 70, 85, 74, for 3% more messages, and 9% more under overload |
+| More samples per worker, kept longer and clamped at 250 ms | 71, 87, 81 against 68, 87, 77. With change 2, the higher clamp alone cost up to 10 ms. |
+| Workers report the mean of all coordinators' samples | 470 against 120 ms (one seed), and more messages. Probably all coordinators then move their load together. |
+| Cancelling superseded scans | Not modeled. Hedges are 2% of the requests, and a packet costs about as much as the scan that it would save. An expiry in the request would lose the responses that beat their hedge. |
