@@ -38,7 +38,9 @@ A search asks each shard whose estimated share of the hits, less a cost per row,
 - The threshold saves about a sixth of the scans, for about a quarter more row codes. A shard costs 150,000 rows, since more gained 3% for many lists.
 - **Wrong guess:** that the network's flat tail had to be corrected first. Neither correction gained anything.
 - We feared that the sixth of the queries with the most lists would now bind the calibration. It missed 3.4% where all missed 3.8%.
-- On 500,000 image patches in 4,096 lists and 400 shards, offline, both rules asked equally many shards at a recall of 0.985, and the threshold scanned a third more lists.
+- **Small sets of real embeddings show no gain.** Offline, with 500,000 rows in 4,096 lists and 400 shards, and `k` = 26, both rules asked equally many shards of image patches at a recall of 0.985, and the threshold
+  scanned a third more lists. On text, the limit asked 59 shards for 0.956 and 155 for 0.985; by interpolation, the threshold asked 62 and 137.
+- With the rule forced on from 15,000 rows, 32 of 33 recall tests passed, including those of unlike queries and absent rows. The other exceeded its upper limit of recall.
 
 The shares are relative to the ranked lists, or a diffuse estimate would repay no shard. A further round uses the same threshold, and starts only if its lists exceed the tolerated miss.
 
@@ -55,4 +57,5 @@ With a standard error of 0.0018, that allows a mean miss of 4.26% instead of 3.9
 ## Filters
 
 Filtered searches had no limit of lists, although their levels were fitted with it. On 300M rows, a filter that matched every row scanned 11,145 lists. They now have twice the limit of the rows that their hits span, up to
-the 10,000 that a calibration measures. For that filter at level 8, this computes to 271 lists, or 1,086 while it counts as unusual and is not audited. It was not measured on a cluster.
+the 10,000 that a calibration measures. For that filter at level 8, this computes to 271 lists, or 1,086 while it counts as unusual and is not audited.
+With the limit forced on for 1M rows in 4,096 lists, 60 queries had a recall of 0.999 under that filter, and 0.994 and 0.974 under filters that exclude their nearest 200 and 2,000 rows.
