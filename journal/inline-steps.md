@@ -11,3 +11,11 @@ On four cores, the differences between machines hid any effect.
 | **On the loop, if the step is estimated at up to 1 ms and the loop was at most 60% busy in the last 50 ms** | Chosen |
 
 Workers and log replicas keep the query threads, since other nodes wait for their loops. One merge per full chunk of the tail also projects that chunk, which takes a few milliseconds.
+
+## The batch delay
+
+The [delay](large-fan-out.md#the-batch-delay) was proportional to the running queries per worker, and itself makes them run longer. With 80 workers at 3,000 queries/s, it had p50 6 and p99 18 ms while the workers were 23% busy.
+The batched round took 26 and 75 ms, against 12 and 38 at 1,200/s. For 400 workers and 15,000/s, arithmetic gives about 1.3 ms, which saves about a twentieth of the messages.
+
+The share of saved messages is also proportional to that ratio, so the delay now grows with its square. It stays proportional while the loop is over 60% busy, since each batch has fixed costs there. Overloaded workers
+still raise the ratio to 1. A delay below 0.25 ms is omitted. `BatchDelayGrowsWithTheRunningQueriesPerWorker` has the new values, with its old tolerance.

@@ -434,8 +434,9 @@ TEST_F(SeededSearchTest, BatchDelayGrowsWithTheRunningQueriesPerWorker) {
 
   constexpr double kFullDelayMs = 0.75 * (kNodeCount + 1);
   EXPECT_NEAR(measure_delay_ms(1), 0, 0.3);
-  EXPECT_NEAR(measure_delay_ms(3), kFullDelayMs / kNodeCount, 0.3);
-  EXPECT_NEAR(measure_delay_ms(8), kFullDelayMs * 4 / kNodeCount, 0.3);
+  EXPECT_NEAR(measure_delay_ms(3), 0, 0.3);
+  const double share = 4.0 / kNodeCount;
+  EXPECT_NEAR(measure_delay_ms(8), kFullDelayMs * share * share, 0.3);
   EXPECT_NEAR(measure_delay_ms(1), kFullDelayMs, 0.3);
 
   // Each of these queries asks a holder of every segment.

@@ -5,6 +5,7 @@
 #include "attributes/hit_records.h"
 #include "coordinator/fanout/query_chunks.h"
 #include "coordinator/fanout/scan_cost.h"
+#include "coordinator/search/batch_delay.h"
 #include "coordinator/search/query_routing.h"
 #include "metadata/manifest.h"
 
@@ -185,12 +186,9 @@ Duration SearchBatcher::GetBatchDelay(const Queue& queue,
       !options.compiled_filter.empty() || options.force_per_segment_routing) {
     return delay;
   }
-  // The others share few until about one query per worker is running. See
-  // journal/large-fan-out.md.
-  return delay *
-         static_cast<Duration::rep>(
-             std::min(queue.running_query_count, worker_count)) /
-         static_cast<Duration::rep>(worker_count);
+  return ScaleBatchDelay(
+      delay, queue.running_query_count, worker_count,
+      context_.steps.IsLoopBusy(context_.loop.GetTime(), context_.executor));
 }
 
 void SearchBatcher::StartEarlyRanking(PendingBatch& batch,

@@ -33,11 +33,11 @@ class StepDispatcher {
                      Picoseconds work, MonotonicTime deadline,
                      absl::FunctionRef<void(size_t, size_t)> body);
 
- private:
   // Returns whether the loop's utilization exceeded kMaxLoopUtilization in the
   // last interval.
   bool IsLoopBusy(MonotonicTime now, const Executor& executor);
 
+ private:
   bool may_run_inline_;
   bool is_loop_busy_ = false;
   MonotonicTime interval_start_;
