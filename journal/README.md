@@ -75,6 +75,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [One rule for the memory of tails](memory-budget.md): when upserts are refused.
 - [The memory of updates](memory-of-updates.md): patches instead of records, and what counts against the budget.
 - [Short steps on the event loop](inline-steps.md): a coordinator's thread wake-ups, its CPU time and its batch delay.
+- [What breaks the p99 on one machine](one-machine-timeline.md): timelines of failed trials, and an earlier flush.
 - [The minimum of the admission limit](admission-minimum.md): answering in time when many coordinators are overloaded.
 - [The rules of admission and memory](admission-rules.md): the limits and constants.
 - [The coordinator role](coordinator-role.md): discovery of the nodes that take searches.

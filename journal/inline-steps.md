@@ -19,3 +19,29 @@ The batched round took 26 and 75 ms, against 12 and 38 at 1,200/s. For 400 worke
 
 The share of saved messages is also proportional to that ratio, so the delay now grows with its square. It stays proportional while the loop is over 60% busy, since each batch has fixed costs there. Overloaded workers
 still raise the ratio to 1. A delay below 0.25 ms is omitted. `BatchDelayGrowsWithTheRunningQueriesPerWorker` has the new values, with its old tolerance.
+
+## Results
+
+One coordinator on two cores, and 48 workers on two others, of a loaded machine; 300,000 × 768 rows in 8,192 lists; 300 queries/s, each on 10 workers. The three programs alternated. Cells are means per query.
+
+| | Loop and query threads, µs | Routing and tail stages, ms | Batch wait, ms |
+|---|---|---|---|
+| Before | 1,320; 1,359; 1,331 | 1.05, 1.22, 1.35 | 2.1, 2.6, 2.2 |
+| Steps on the loop | 1,220; 1,204; 1,244 | 0.27, 0.31, 0.28 | 1.8, 2.4, 2.5 |
+| That and the squared delay | 1,310; 1,357; 1,104 | | 0.7, 0.4, 2.7 |
+
+The searches' p99 followed the machine's other load, from 44 to 97 ms in no order. In two runs, the shorter delay spent the CPU time that the first change saves. In the third, the workers were congested, and the delay grew.
+
+## Where the loop's time goes
+
+The aim was to halve the coordinator's CPU time, and **it was missed**. In an inclusive profile at 3,400 worker requests per second, the loop's work outside the two steps was:
+
+| Part | Share |
+|---|---|
+| `sendmsg`, `epoll_wait` and `recv` | 27%, 11% and 8% |
+| Choosing holders, and building and parsing messages | 18% |
+| Frames and their checksums | 7% |
+| The second probe decision | 5% |
+
+We had suspected the copies of the query and work per segment. Copies take about 4%, and the code has no pass over the segments per query. By the slope of four trials on 40 machines, a request costs the loop about 45 µs.
+A thread for the sockets would take half of that, but add two wake-ups to each round, so it was not built. A machine whose loop saturates can run two coordinators.
