@@ -187,6 +187,7 @@ class ClusterModel {
     Query query;
     std::map<const SegmentGroup*, Duration> scan_times;
     std::optional<SegmentFanout> fanout;
+    std::map<size_t, Duration> worker_times;  // By attempt.
     size_t sent_count = 0;
     MonotonicTime timer_time = MonotonicTime::max();
     bool has_ended = false;
@@ -360,8 +361,7 @@ class ClusterModel {
   }
 
   // Returns when the response arrives.
-  MonotonicTime RunRequest(const Round& round, size_t index,
-                           MonotonicTime deadline) {
+  MonotonicTime RunRequest(Round& round, size_t index, MonotonicTime deadline) {
     const SegmentFanout::Attempt& attempt = GetAttempt(round, index);
     const size_t worker_index = std::stoul(attempt.node_id);
     if (scenario_.has_paused_worker && worker_index == 0 &&
@@ -377,6 +377,9 @@ class ClusterModel {
     }
     worker.idle_time =
         worker.machine->GetFinishTime(start_time, Scale(work, worker.slowdown));
+    // A stalled worker does not notice the arrival.
+    round.worker_times[index] =
+        worker.idle_time - worker.machine->GetFinishTime(now_, 1ns);
     return worker.idle_time + DrawNetworkDelay();
   }
 
@@ -387,6 +390,8 @@ class ClusterModel {
     if (is_success) {
       tracker.RecordResponse(attempt.node_id, attempt.work,
                              now_ - attempt.start_time, now_);
+      tracker.RecordWorkerTime(attempt.node_id, attempt.work,
+                               round->worker_times[index]);
     } else {
       tracker.RecordFailure(attempt.node_id, attempt.work, now_);
     }

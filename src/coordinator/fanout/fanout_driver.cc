@@ -64,7 +64,7 @@ void UpdateOutcome(const SegmentFanout& fanout, SegmentReadOutcome& outcome) {
 struct FanoutDriver::Inbox {
   struct Reply {
     size_t attempt_index;
-    absl::StatusOr<std::string> bytes;
+    absl::StatusOr<proto::ReadSegmentsResponse> response;
   };
 
   explicit Inbox(EventLoop& loop) : reply_arrived(loop) {}
@@ -167,10 +167,7 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
     co_await inbox->reply_arrived.WaitUntil(
         std::min({next_time, straggler_time, overdue_time, deadline}));
     const MonotonicTime now = loop_.GetTime();
-    for (const auto& [index, bytes] : std::exchange(inbox->replies, {})) {
-      absl::StatusOr<proto::ReadSegmentsResponse> response =
-          bytes.ok() ? ParseMessage<proto::ReadSegmentsResponse>(*bytes)
-                     : bytes.status();
+    for (auto& [index, response] : std::exchange(inbox->replies, {})) {
       if (const auto segment_id = ParseUnloadedSegmentId(response.status())) {
         fanout.HandleUnreadableSegment(index, *segment_id, now);
       } else {
@@ -219,13 +216,6 @@ Duration FanoutDriver::GetYieldDuration(size_t filter_bytes,
                             (deadline - now) / kYieldTimeDivisor);
 }
 
-void FanoutDriver::RecordCpuTime(const std::string& response_bytes) {
-  const auto response =
-      ParseMessage<proto::ReadSegmentsResponse>(response_bytes);
-  if (!response.ok()) return;
-  reported_cpu_time_ += std::chrono::nanoseconds(response->cpu_time_ns());
-}
-
 void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,
                                size_t attempt_index,
                                const proto::ReadSegmentsRequest& request,
@@ -237,17 +227,23 @@ void FanoutDriver::SendRequest(const SegmentFanout::Attempt& attempt,
   Transport::ResponseCallback receive =
       [this, node_id = attempt.node_id, attempt_index, work = attempt.work,
        start_time = attempt.start_time,
-       is_background = request.scan().is_background(),
-       inbox = std::move(inbox)](absl::StatusOr<std::string> bytes) {
+       inbox = std::move(inbox)](const absl::StatusOr<std::string>& bytes) {
         const MonotonicTime now = loop_.GetTime();
-        if (bytes.ok()) {
+        absl::StatusOr<proto::ReadSegmentsResponse> response =
+            bytes.ok() ? ParseMessage<proto::ReadSegmentsResponse>(*bytes)
+                       : bytes.status();
+        // Also if a hedge has superseded the response.
+        if (response.ok()) {
           tracker_.RecordResponse(node_id, work, now - start_time, now);
+          tracker_.RecordWorkerTime(
+              node_id, work,
+              std::chrono::microseconds(response->worker_time_us()));
+          reported_cpu_time_ +=
+              std::chrono::nanoseconds(response->cpu_time_ns());
         } else {
           tracker_.RecordFailure(node_id, work, now);
         }
-        // Also if a hedge has superseded the response.
-        if (is_background && bytes.ok()) RecordCpuTime(*bytes);
-        inbox->replies.push_back({attempt_index, std::move(bytes)});
+        inbox->replies.push_back({attempt_index, std::move(response)});
         inbox->reply_arrived.NotifyAll();
       };
   if (!payload.ok()) {

@@ -117,8 +117,6 @@ class FanoutDriver {
   // event loops to other reads.
   Duration GetYieldDuration(size_t filter_bytes, MonotonicTime deadline) const;
 
-  void RecordCpuTime(const std::string& response_bytes);
-
   void SendRequest(const SegmentFanout::Attempt& attempt, size_t attempt_index,
                    const proto::ReadSegmentsRequest& request,
                    MonotonicTime deadline, std::shared_ptr<Inbox> inbox);

@@ -26,12 +26,11 @@ Duration GetToleratedWork(const ReadTargets& targets, size_t cover_size) {
 }
 
 // Returns how long a request must be overdue for a hedge to a holder with
-// `overhead`. The hedge should win, and it also delays the requests in the
-// holder's queue, whose number grows with `overhead`. See
-// journal/slow-workers.md.
-Duration GetMinOverdueTime(Duration overhead) {
+// `queue_time`. The hedge should win, and it also delays the holder's other
+// requests, whose number grows with `queue_time`. See journal/slow-workers.md.
+Duration GetMinOverdueTime(Duration queue_time) {
   return std::chrono::duration_cast<Duration>(
-      overhead * (1 + (1.0 * overhead / WorkerTracker::kMaxHedgeDelay)));
+      queue_time * (1 + (1.0 * queue_time / WorkerTracker::kMaxHedgeDelay)));
 }
 
 }  // namespace
@@ -325,7 +324,7 @@ bool SegmentFanout::HasFasterHolders(const Attempt& attempt,
         return std::ranges::any_of(
             target.group->node_ids, [&](const NodeId& node_id) {
               return node_id != attempt.node_id &&
-                     GetMinOverdueTime(tracker_.PredictOverhead(
+                     GetMinOverdueTime(tracker_.PredictQueueTime(
                          node_id, now)) <= overdue_time;
             });
       });

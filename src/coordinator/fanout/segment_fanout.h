@@ -149,8 +149,8 @@ class SegmentFanout {
   // Returns whether an outstanding attempt may be hedged now.
   bool TryChargeHedge(const Attempt& attempt, MonotonicTime now);
 
-  // Returns whether each target of `attempt` has another holder that is
-  // expected to answer in much less time than the attempt is overdue.
+  // Returns whether each target of `attempt` has another holder whose queue is
+  // much shorter than the attempt is overdue.
   bool HasFasterHolders(const Attempt& attempt, MonotonicTime now) const;
 
   // Returns whether a target of `attempt` has no other holder that could answer

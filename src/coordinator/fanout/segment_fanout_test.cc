@@ -177,17 +177,21 @@ TEST_F(SegmentFanoutTest, AvoidsAHolderWhoseStallHasJustBegun) {
   EXPECT_EQ(GetAskedNodes(StartFanout({"ab"})), "b");
 }
 
-TEST_F(SegmentFanoutTest, DelaysAHedgeByTheLatencyOfASlowHolder) {
-  tracker_.RecordRequest("b", 1ms, kStart);
-  tracker_.RecordResponse("b", 1ms, 41ms, kStart);
-  const Duration overhead = tracker_.PredictOverhead("b", kStart);
-  ASSERT_GT(overhead, 20ms);
-  ASSERT_LT(overhead, WorkerTracker::kMaxHedgeDelay);
-  SegmentFanout fanout = StartFanout({"ab"});
-  fanout.HandleTimeout(kStart + overhead + 10ms);
-  EXPECT_EQ(GetAskedNodes(fanout), "a");
-  fanout.HandleTimeout(kStart + (2 * overhead));
-  EXPECT_EQ(GetAskedNodes(fanout), "ab");
+TEST_F(SegmentFanoutTest, DelaysAHedgeByTheQueueOfAHolderButNotItsLatency) {
+  for (const std::string node_id : {"b", "d"}) {
+    for (int i = 0; i < 100; ++i) {
+      tracker_.RecordRequest(node_id, 1ms, kStart);
+      tracker_.RecordResponse(node_id, 1ms, 41ms, kStart);
+      tracker_.RecordWorkerTime(node_id, 1ms, node_id == "b" ? 41ms : 1ms);
+    }
+  }
+  SegmentFanout fanout = StartFanout({"ab", "cd"});
+  fanout.HandleTimeout(kStart + 30ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "acd");
+  fanout.HandleTimeout(kStart + 100ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "acd");
+  fanout.HandleTimeout(kStart + 110ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "acdb");
 }
 
 TEST_F(SegmentFanoutTest, HedgesToASilentHolderOnlyOnceItHasAnswered) {
@@ -234,6 +238,7 @@ TEST_F(SegmentFanoutTest, HedgesOnlyLateAndWithinBudgetIfFewWorkersAllLag) {
     tracker_.RecordRequest(node_id, 1ms, kStart);
     tracker_.RecordRequest(node_id, 1s, kStart);
     tracker_.RecordResponse(node_id, 1ms, 300ms, kStart);
+    tracker_.RecordWorkerTime(node_id, 1ms, 300ms);
   }
   SegmentFanout fanout = StartFanout({"ab"});
   fanout.HandleTimeout(kStart + 240ms);

@@ -15,6 +15,9 @@ constexpr int kDeviationFactor = 5;
 
 constexpr int kWorkerSampleCount = 16;
 
+// Keeps the replies of a resumed worker from delaying later hedges.
+constexpr Duration kMaxSample = 2 * WorkerTracker::kMaxHedgeDelay;
+
 // All coordinators see the same queue at a worker and react to it together, so
 // each weighs it less than its own work. Otherwise the load would oscillate.
 constexpr int kOverheadDivisor = 16;
@@ -43,38 +46,34 @@ Duration WorkerTracker::WorkerState::GetOverdueTime(MonotonicTime now) const {
                   now - last_activity_time - outstanding_work);
 }
 
-Duration WorkerTracker::WorkerState::GetBacklog() const {
-  return outstanding_work > Duration::zero() ? last_overhead : Duration::zero();
-}
-
 WorkerTracker::Cost WorkerTracker::GetCost(const NodeId& node_id,
                                            MonotonicTime now) const {
   const auto found = workers_.find(node_id);
   if (found == workers_.end()) return {};
   const WorkerState& worker = found->second;
-  const Duration overdue_time = worker.GetOverdueTime(now);
-  const bool is_unresponsive =
-      now < worker.penalty_end_time || overdue_time > GetHedgeDelay();
-  const Duration excess = GetRecentExcess(worker, now);
+  const bool is_unresponsive = now < worker.penalty_end_time ||
+                               worker.GetOverdueTime(now) > GetHedgeDelay();
+  const Duration excess =
+      HasRecentSamples(worker, now) ? worker.excess_overhead : Duration::zero();
   const Duration intolerable_excess = std::max(
       Duration::zero(), excess - (mean_overhead_ / kToleratedExcessDivisor));
-  // A stall tends to last about as long again as it already has.
-  const Duration stall_time =
-      std::max(Duration::zero(), overdue_time - mean_overhead_);
-  return {is_unresponsive, worker.outstanding_work +
-                               (excess / kOverheadDivisor) +
-                               intolerable_excess + stall_time};
+  return {is_unresponsive,
+          worker.outstanding_work + (excess / kOverheadDivisor) +
+              intolerable_excess + PredictStallTime(worker, now)};
 }
 
-Duration WorkerTracker::PredictOverhead(const NodeId& node_id,
-                                        MonotonicTime now) const {
+Duration WorkerTracker::PredictQueueTime(const NodeId& node_id,
+                                         MonotonicTime now) const {
   const auto found = workers_.find(node_id);
-  if (found == workers_.end()) return mean_overhead_;
+  if (found == workers_.end()) return Duration::zero();
   const WorkerState& worker = found->second;
+  Duration queue_time =
+      HasRecentSamples(worker, now) ? worker.mean_queue_time : Duration::zero();
   // The mean is clamped, and lags behind a growing queue.
-  return std::max(mean_overhead_ + GetRecentExcess(worker, now),
-                  worker.GetBacklog()) +
-         worker.GetOverdueTime(now);
+  if (worker.outstanding_work > Duration::zero()) {
+    queue_time = std::max(queue_time, worker.last_queue_time);
+  }
+  return queue_time + PredictStallTime(worker, now);
 }
 
 std::optional<Duration> WorkerTracker::FindMeanOverhead(
@@ -88,7 +87,9 @@ std::optional<Duration> WorkerTracker::FindMeanOverhead(
 bool WorkerTracker::IsBacklogged(const NodeId& node_id,
                                  Duration min_overhead) const {
   const auto found = workers_.find(node_id);
-  return found != workers_.end() && found->second.GetBacklog() >= min_overhead;
+  return found != workers_.end() &&
+         found->second.outstanding_work > Duration::zero() &&
+         found->second.last_overhead >= min_overhead;
 }
 
 void WorkerTracker::RecordRequest(const NodeId& node_id, Duration work,
@@ -103,10 +104,8 @@ void WorkerTracker::RecordRequest(const NodeId& node_id, Duration work,
 
 void WorkerTracker::RecordResponse(const NodeId& node_id, Duration work,
                                    Duration latency, MonotonicTime now) {
-  // Clamping keeps the replies of a resumed worker from delaying later hedges.
   const Duration error =
-      std::clamp(latency - work, Duration::zero(), 2 * kMaxHedgeDelay) -
-      mean_overhead_;
+      std::clamp(latency - work, Duration::zero(), kMaxSample) - mean_overhead_;
   mean_overhead_ += error / kOverallSampleCount;
   mean_deviation_ +=
       (std::chrono::abs(error) - mean_deviation_) / kOverallSampleCount;
@@ -130,6 +129,15 @@ void WorkerTracker::RecordFailure(const NodeId& node_id, Duration work,
   worker.penalty_end_time = now + kPenaltyDuration;
 }
 
+void WorkerTracker::RecordWorkerTime(const NodeId& node_id, Duration work,
+                                     Duration worker_time) {
+  WorkerState& worker = workers_[node_id];
+  worker.last_queue_time = std::max(Duration::zero(), worker_time - work);
+  worker.mean_queue_time +=
+      (std::min(worker.last_queue_time, kMaxSample) - worker.mean_queue_time) /
+      kWorkerSampleCount;
+}
+
 Duration WorkerTracker::GetHedgeDelay() const {
   return std::clamp(mean_overhead_ + (kDeviationFactor * mean_deviation_),
                     kMinHedgeDelay, kMaxHedgeDelay);
@@ -150,11 +158,16 @@ Duration WorkerTracker::GetExcessLifetime() const {
   return HasFewWorkers() ? kFewWorkersExcessLifetime : kExcessLifetime;
 }
 
-Duration WorkerTracker::GetRecentExcess(const WorkerState& worker,
-                                        MonotonicTime now) const {
-  return now - worker.last_activity_time < GetExcessLifetime()
-             ? worker.excess_overhead
-             : Duration::zero();
+bool WorkerTracker::HasRecentSamples(const WorkerState& worker,
+                                     MonotonicTime now) const {
+  return now - worker.last_activity_time < GetExcessLifetime();
+}
+
+// A stall tends to last about as long again as it already has.
+Duration WorkerTracker::PredictStallTime(const WorkerState& worker,
+                                         MonotonicTime now) const {
+  return std::max(Duration::zero(),
+                  worker.GetOverdueTime(now) - mean_overhead_);
 }
 
 void WorkerTracker::RemoveIdleWorkers(MonotonicTime now) {

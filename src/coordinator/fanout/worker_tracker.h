@@ -39,14 +39,14 @@ class WorkerTracker {
 
   Cost GetCost(const NodeId& node_id, MonotonicTime now) const;
 
-  // Returns the overhead that a request to the worker would have now.
-  Duration PredictOverhead(const NodeId& node_id, MonotonicTime now) const;
+  // Returns how long a request would now wait on the worker itself.
+  Duration PredictQueueTime(const NodeId& node_id, MonotonicTime now) const;
 
   // Returns the mean overhead of the worker's last responses, however old.
   std::optional<Duration> FindMeanOverhead(const NodeId& node_id) const;
 
   // Returns whether a request to the worker is outstanding, and its last
-  // response had at least the positive `min_overhead`.
+  // response had at least `min_overhead`.
   bool IsBacklogged(const NodeId& node_id, Duration min_overhead) const;
 
   // Each RecordRequest is followed by one RecordResponse or RecordFailure with
@@ -55,6 +55,10 @@ class WorkerTracker {
   void RecordResponse(const NodeId& node_id, Duration work, Duration latency,
                       MonotonicTime now);
   void RecordFailure(const NodeId& node_id, Duration work, MonotonicTime now);
+
+  // Records the part of a response's latency that the worker has measured.
+  void RecordWorkerTime(const NodeId& node_id, Duration work,
+                        Duration worker_time);
 
   // Returns an overhead that few recent responses exceeded.
   Duration GetHedgeDelay() const;
@@ -73,13 +77,14 @@ class WorkerTracker {
     // Returns how much longer it has been silent than its outstanding work
     // takes.
     Duration GetOverdueTime(MonotonicTime now) const;
-    // Returns `last_overhead`, or 0 if no request is outstanding.
-    Duration GetBacklog() const;
 
     Duration outstanding_work{};
     // How much its overhead exceeds that of all workers; may be negative.
     Duration excess_overhead{};
     Duration last_overhead{};
+    // The part of the overhead that was spent on the worker.
+    Duration mean_queue_time{};
+    Duration last_queue_time{};
     // The last response, or the request that ended an idle period.
     MonotonicTime last_activity_time;
     MonotonicTime last_response_time;
@@ -90,7 +95,10 @@ class WorkerTracker {
   bool HasFewWorkers() const;
 
   Duration GetExcessLifetime() const;
-  Duration GetRecentExcess(const WorkerState& worker, MonotonicTime now) const;
+  bool HasRecentSamples(const WorkerState& worker, MonotonicTime now) const;
+
+  // Returns how long the worker's present stall, if any, is expected to last.
+  Duration PredictStallTime(const WorkerState& worker, MonotonicTime now) const;
   void RemoveIdleWorkers(MonotonicTime now);
 
   const NodeId local_node_id_;

@@ -132,7 +132,8 @@ Task<absl::StatusOr<proto::ReadSegmentsResponse>> SegmentReader::ReadSegments(
                         CountStoredRows(*read.snapshot.manifest) >=
                             min_background_calibration_row_count_);
 
-  read.is_expired = node_.loop.GetTime() >= deadline;
+  const MonotonicTime start_time = node_.loop.GetTime();
+  read.is_expired = start_time >= deadline;
   const EventLoop::TimerId timer_id =
       node_.loop.StartTimer(deadline, [&read] { read.is_expired = true; });
   proto::ReadSegmentsResponse response;
@@ -154,6 +155,7 @@ Task<absl::StatusOr<proto::ReadSegmentsResponse>> SegmentReader::ReadSegments(
   }
   SIVF_CO_RETURN_IF_ERROR(status);
   response.set_cpu_time_ns(read.cpu_time_ns);
+  response.set_worker_time_us((node_.loop.GetTime() - start_time) / 1us);
   context.load_counter.RecordScan(read.snapshot.manifest->shard_map(),
                                   request.scan(), response.scan());
   co_return response;

@@ -224,6 +224,16 @@ TEST_F(SegmentReaderTest, RefusesExcessScansAndDropsExpiredOnes) {
   EXPECT_OK(Call(kReplica, kReadSegments, small));
 }
 
+TEST_F(SegmentReaderTest, ReportsItsTimeIncludingTheQueue) {
+  StoreManyRows();
+  const auto scan = MakeSharedScan(GenerateRows(0, 1), 1, false);
+  ASSERT_OK_AND_ASSIGN(auto response, Call(kReplica, kReadSegments, scan));
+  EXPECT_LT(response.worker_time_us(), 100'000);
+  cluster_.GetExecutorDelays().query = {100ms, 100ms};
+  ASSERT_OK_AND_ASSIGN(response, Call(kReplica, kReadSegments, scan));
+  EXPECT_GE(response.worker_time_us(), 100'000);
+}
+
 TEST_F(SegmentReaderTest, ReadsEarlierSnapshotAfterBitmapsAndMergeReplaceIt) {
   UpsertRows(0, 1000);
   FlushTail(/*max_segment_rows=*/300);
