@@ -16,7 +16,7 @@ were no cause. **Near capacity, the hedges themselves saturate the slowest worke
 
 With the former policy it saturates at 5,600 to 6,000 queries/s, against the measured 5,330 to 6,230. At 1,000/s it has p50 26 and p99 70 ms, against 31 and 139. Longer stalls fit that row,
 but not the empty fan-outs on the same machines, so we attribute the rest to the disk reads and seed rounds of that run. No setting reproduced the p99 of over 1 s at 3,000/s.
-**All figures below are the model's.** They rank options.
+**Figures are the model's, unless they name real machines.** They rank options.
 
 ## Decisions
 
@@ -26,18 +26,39 @@ Each column adds one change to the previous one. Cells have three seeds.
 2. The request must be overdue by *p* (1 + *p* / 25 ms), since a hedge also delays the holder's queue.
 3. While a holder has requests outstanding, *p* is at least its last overhead. The budget for [late hedges to such a holder](bug-many-coordinators-overload-workers.md) applies among few workers too.
    On four real workers, every second with a mean latency above 95 ms had 100 to 850 hedges, against at most 10 otherwise.
+4. *p* is only the time on the holder itself, which each response reports. See [below](#a-trace-from-40-machines).
 
-| Scenario | Before | 1 | 2 | 3 |
-|---|---|---|---|---|
-| Costly, 1,000/s: p99, ms | 68, 71, 70 | 69, 71, 70 | 71, 76, 74 | 72, 77, 75 |
-| Costly, 3,000/s: p99 | 87, 88, 87 | 84, 86, 83 | 88, 92, 88 | 88, 90, 86 |
-| Costly, overload: answered per second | 5,608, 6,002, 5,690 | 6,059, 6,360, 6,112 | 6,652, 6,773, 6,738 | 6,684, 6,809, 6,826 |
-| 15,000/s, a paused worker: p99 | 608, 255, 790 | 240, 77, 76 | 172, 78, 77 | 165, 79, 78 |
-| 18,000/s: p99 | Over 1,000 | 1,005, 387, 1,002 | 119, 103, 97 | 116, 99, 99 |
-| Four workers, one paused: p99 | 28, 25, 49 | 26, 25, 50 | 26, 25, 50 | 27, 25, 50 |
-| Four workers, overload: answered per second | 836, 411, 1,086 | 904, 397, 1,091 | 913, 374, 1,085 | 1,397, 1,129, 1,557 |
+| Scenario | Before | 1 | 2 | 3 | 4 |
+|---|---|---|---|---|---|
+| Costly, 1,000/s: p99, ms | 68, 71, 70 | 69, 71, 70 | 71, 76, 74 | 72, 77, 75 | 68, 70, 70 |
+| Costly, 3,000/s: p99 | 87, 88, 87 | 84, 86, 83 | 88, 92, 88 | 88, 90, 86 | 84, 86, 85 |
+| Costly, overload: answered per second | 5,608, 6,002, 5,690 | 6,059, 6,360, 6,112 | 6,652, 6,773, 6,738 | 6,684, 6,809, 6,826 | 6,542, 6,700, 6,608 |
+| 15,000/s, a paused worker: p99 | 608, 255, 790 | 240, 77, 76 | 172, 78, 77 | 165, 79, 78 | 162, 78, 75 |
+| 18,000/s: p99 | Over 1,000 | 1,005, 387, 1,002 | 119, 103, 97 | 116, 99, 99 | 125, 107, 99 |
+| Four workers, one paused: p99 | 28, 25, 49 | 26, 25, 50 | 26, 25, 50 | 27, 25, 50 | 25, 25, 49 |
+| Four workers, overload: answered per second | 836, 411, 1,086 | 904, 397, 1,091 | 913, 374, 1,085 | 1,397, 1,129, 1,557 | 1,396, 1,130, 1,558 |
 
-The price is about 5 ms of p99 on a lightly loaded cluster with slow machines, where more hedges would have been harmless.
+## A trace from 40 machines
+
+With changes 1 and 2, four coordinators recorded 229,000 requests to 80 workers, at 2,000 queries/s on 60M rows. The workers' machines were half idle, and a fifth of their time was stolen.
+
+| Milliseconds | p50 | p90 | p99 |
+|---|---|---|---|
+| A request | 9.0 | 22 | 44 |
+| Its time on the worker | 0.7 | 2.8 | 13 |
+| The rest, on the fastest coordinator; on the slowest | 4.4; 12 | 10; 23 | 25; 43 |
+| A round, of 36 requests in the median | 28 | 50 | 84 |
+
+**The model was wrong about where latency arises.** Most of it is in the tunnel and in waking virtual CPUs, and much on the coordinator's side. Change 2 took that for a queue: in the slowest 3% of the rounds,
+the decisive hedge left after a median of 62 ms, and then took 23 ms. We replayed the tracker for the 506 hedged requests that took over 60 ms.
+
+| Condition for a hedge | Its age in ms: p50, p90 |
+|---|---|
+| As recorded; replayed | 46, 74; 38, 63 |
+| Change 4 | 29, 52 |
+| None | 28, 46 |
+
+In a further replay, a hedge took as long as other requests of that moment. The rounds' p99 was 107 ms without hedges, 65 with a delay of 25 ms, and 63 to 66 with 5 to 15 ms. So the delay stays.
 
 ## Rejected
 
