@@ -74,6 +74,9 @@ They include hedges and the warm-up. The others are single runs.
 | 500,000 real text embeddings, likewise; nothing was tuned on them | 236 | 229 | 1.4% | 0.8% |
 | 60M rows on 40 machines at 1,200 queries/s; the builds also differed in other changes | 493 | 352 | 0.9% | 0.4% |
 
+On 400 workers with 300M rows, in one trial of 20 s at 15,000 queries/s with all other changes of this release so far, a query read about 430 rows. 0.4% were repeated, 0.1% widened,
+and none took a seed round. Those figures are from the coordinators whose counters were collected, which served 56% of the queries.
+
 We did not find out why the patches' repetitions stayed at 1.2%. Their first rounds may hold fewer than `k` rows, or the margin may be at its limit.
 
 The earlier first fit has a price: the first 500 text queries read 264 rows instead of 192, since a young model is looser than a seed round.
