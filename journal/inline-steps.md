@@ -8,7 +8,10 @@ On four cores, the differences between machines hid any effect.
 |---|---|
 | Always on the loop | At 15,000 worker requests per second, the loop needs about 0.8 cores without these steps. Large batches and filters would block it. |
 | Scan the tail during the round, with the predicted threshold | It hides the second step, but keeps its wake-ups, and needs another pass for the rows of the fresh snapshot. Not built. |
-| **On the loop, if the step is estimated at up to 1 ms and the loop was at most 60% busy in the last 50 ms** | Chosen |
+| **On the loop, if the step is estimated at up to 1 ms and the loop was at most 40% busy in the last 50 ms** | Chosen |
+
+The limit was first 60%. On 400 workers at 10,000 and 15,000 queries/s, the loops then ran for an estimated 70% of the time, while the other three cores were mostly idle. At that utilization,
+a queueing estimate puts the wait for the loop above the cost of the wake-ups. The two limits were not compared by a measurement.
 
 Workers and log replicas keep the query threads, since other nodes wait for their loops. One merge per full chunk of the tail also projects that chunk, which takes a few milliseconds.
 

@@ -15,7 +15,10 @@ namespace sivf {
 // batches. See journal/inline-steps.md.
 constexpr Duration ScaleBatchDelay(Duration max_delay,
                                    size_t running_query_count,
-                                   size_t worker_count, bool is_loop_busy) {
+                                   size_t worker_count,
+                                   double loop_utilization) {
+  constexpr double kMinBusyUtilization = 0.6;
+  const bool is_loop_busy = loop_utilization > kMinBusyUtilization;
   // A shorter delay is not worth the wake-up by its timer.
   constexpr Duration kMinDelay = 250us;
   const double share = std::min(1.0, static_cast<double>(running_query_count) /

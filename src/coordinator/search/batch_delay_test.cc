@@ -6,13 +6,13 @@ namespace sivf {
 namespace {
 
 TEST(BatchDelayTest, GrowsWithTheSquareOfTheQueriesPerWorker) {
-  EXPECT_EQ(ScaleBatchDelay(24ms, 25, 400, /*is_loop_busy=*/false), 0ms);
-  EXPECT_EQ(ScaleBatchDelay(24ms, 200, 400, /*is_loop_busy=*/false), 6ms);
-  EXPECT_EQ(ScaleBatchDelay(24ms, 4000, 400, /*is_loop_busy=*/false), 24ms);
+  EXPECT_EQ(ScaleBatchDelay(24ms, 25, 400, /*loop_utilization=*/0.5), 0ms);
+  EXPECT_EQ(ScaleBatchDelay(24ms, 200, 400, /*loop_utilization=*/0.5), 6ms);
+  EXPECT_EQ(ScaleBatchDelay(24ms, 4000, 400, /*loop_utilization=*/0.5), 24ms);
 }
 
 TEST(BatchDelayTest, IsProportionalWhileTheLoopIsBusy) {
-  EXPECT_EQ(ScaleBatchDelay(24ms, 25, 400, /*is_loop_busy=*/true), 1500us);
+  EXPECT_EQ(ScaleBatchDelay(24ms, 25, 400, /*loop_utilization=*/0.7), 1500us);
 }
 
 }  // namespace

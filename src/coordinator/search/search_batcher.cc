@@ -186,9 +186,9 @@ Duration SearchBatcher::GetBatchDelay(const Queue& queue,
       !options.compiled_filter.empty() || options.force_per_segment_routing) {
     return delay;
   }
-  return ScaleBatchDelay(
-      delay, queue.running_query_count, worker_count,
-      context_.steps.IsLoopBusy(context_.loop.GetTime(), context_.executor));
+  return ScaleBatchDelay(delay, queue.running_query_count, worker_count,
+                         context_.steps.MeasureLoopUtilization(
+                             context_.loop.GetTime(), context_.executor));
 }
 
 void SearchBatcher::StartEarlyRanking(PendingBatch& batch,

@@ -16,7 +16,8 @@ constexpr size_t kMaxPriorityQueryCount = 256;
 Task<bool> StepDispatcher::RunStep(
     EventLoop& loop, Executor& executor, size_t query_count, Picoseconds work,
     MonotonicTime deadline, absl::FunctionRef<void(size_t, size_t)> body) {
-  if (may_run_inline_ && !IsLoopBusy(loop.GetTime(), executor) &&
+  if (may_run_inline_ &&
+      MeasureLoopUtilization(loop.GetTime(), executor) <= kMaxLoopUtilization &&
       work <= kMaxInlineWork && query_count > 0 &&
       query_count <= kChunkQueryCount) {
     if (loop.GetTime() >= deadline) co_return false;
@@ -30,14 +31,16 @@ Task<bool> StepDispatcher::RunStep(
                                     query_count, deadline, body);
 }
 
-bool StepDispatcher::IsLoopBusy(MonotonicTime now, const Executor& executor) {
+double StepDispatcher::MeasureLoopUtilization(MonotonicTime now,
+                                              const Executor& executor) {
   if (now - interval_start_ >= kMeasurementInterval) {
     const std::chrono::nanoseconds cpu_time = executor.GetThreadCpuTime();
-    is_loop_busy_ =
-        cpu_time - std::exchange(interval_start_cpu_time_, cpu_time) >
-        kMaxLoopUtilization * (now - std::exchange(interval_start_, now));
+    loop_utilization_ =
+        std::chrono::duration<double>(
+            cpu_time - std::exchange(interval_start_cpu_time_, cpu_time)) /
+        (now - std::exchange(interval_start_, now));
   }
-  return is_loop_busy_;
+  return loop_utilization_;
 }
 
 }  // namespace sivf

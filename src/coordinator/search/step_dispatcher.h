@@ -21,7 +21,7 @@ class StepDispatcher {
  public:
   static constexpr Duration kMaxInlineWork = 1ms;
   static constexpr Duration kMeasurementInterval = 50ms;
-  static constexpr double kMaxLoopUtilization = 0.6;
+  static constexpr double kMaxLoopUtilization = 0.4;
 
   // With `may_run_inline`, a short step runs on the loop while that has time to
   // spare, which saves two thread wake-ups. See journal/inline-steps.md.
@@ -33,13 +33,12 @@ class StepDispatcher {
                      Picoseconds work, MonotonicTime deadline,
                      absl::FunctionRef<void(size_t, size_t)> body);
 
-  // Returns whether the loop's utilization exceeded kMaxLoopUtilization in the
-  // last interval.
-  bool IsLoopBusy(MonotonicTime now, const Executor& executor);
+  // Returns the share of the last interval for which the loop has run.
+  double MeasureLoopUtilization(MonotonicTime now, const Executor& executor);
 
  private:
   bool may_run_inline_;
-  bool is_loop_busy_ = false;
+  double loop_utilization_ = 0;
   MonotonicTime interval_start_;
   std::chrono::nanoseconds interval_start_cpu_time_{};
 };

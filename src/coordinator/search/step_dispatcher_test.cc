@@ -66,10 +66,10 @@ TEST_F(StepDispatcherTest, UsesTheExecutorWhileTheLoopIsBusy) {
   cluster_.RunFor(1s);
   EXPECT_TRUE(RunsInline(dispatcher_, 1, 1us));
   cluster_.RunFor(100ms);
-  executor_.cpu_time += 70ms;
+  executor_.cpu_time += 50ms;
   EXPECT_FALSE(RunsInline(dispatcher_, 1, 1us));
   cluster_.RunFor(100ms);
-  executor_.cpu_time += 50ms;
+  executor_.cpu_time += 30ms;
   EXPECT_TRUE(RunsInline(dispatcher_, 1, 1us));
 }
 
