@@ -44,10 +44,28 @@ A search asks each shard whose estimated share of the hits, less a cost per row,
 
 The shares are relative to the ranked lists, or a diffuse estimate would repay no shard. A further round uses the same threshold, and starts only if its lists exceed the tolerated miss.
 
-The level sets the threshold. With its square, each level lowered the miss by 21%, and a calibration wasted half of that on average. So above level 8 it takes half steps.
+The threshold is inversely proportional to the level's limit. With its square, each level lowered the miss by 21%, and a calibration wasted half of that on average.
 
 The calibration stores the shard count. Without it, levels of one rule would be used by the other after a retraining or a first shuffle, and shards that are split for new workers would fall below the threshold.
 Filtered searches, two models and stored calibrations keep the limit and the dropping.
+
+## Deletes near the queries
+
+A tester found a recall@50 of 0.927 on 17M real rows of 12 dimensions, once the nearest 400 rows of each query were deleted. Before this work it was 0.920. We reproduced it on 4M of those rows, with the limit
+and virtual shards forced on; 400 queries per cell, standard errors of 0.003 to 0.006.
+
+| Recall@10, recall@50 | Nearest 400 deleted | Their category deleted |
+|---|---|---|
+| Threshold at the calibrated levels, 4 to 6 | 0.926, 0.935 | 0.952, 0.931 |
+| The same without any cutoff | 0.952, 0.958 | |
+| The same with a further round for a share of 2.5% | 0.932, 0.935 | 0.954, 0.938 |
+| **Limit up to level 5; a further round repeats the first without the cutoff** | 0.940, 0.969 | 0.966, 0.959 |
+| The same with the threshold of level 8 | 0.962, 0.969 | 0.978, 0.966 |
+
+The estimate with the found distances barely notices such deletes. The cutoff lost the most, although the last key was only half of it, so the repetition at 1.3 times the cutoff never began. A list-limited collection now repeats
+the round whenever rows may be absent near the query. Where the levels up to 5 suffice, the estimate is good and the threshold gains nothing, so those keep the limit. Levels 6 and 7 select like level 8.
+
+**Open:** recall@10 stays at 0.94 until audits raise the level. Half of those queries show no late hits. A signal would be the last key relative to that which the calibration saw.
 
 ## The calibration's reserve
 

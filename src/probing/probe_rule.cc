@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "probing/estimate_check.h"
+#include "probing/level_trials.h"
 #include "probing/list_limit.h"
 #include "probing/long_rows.h"
 #include "probing/portable_math.h"
@@ -91,6 +92,10 @@ constexpr float kLimitLevelsPerTargetHalving = 2;
 // then misses about as much as with the limit itself.
 constexpr double kReferenceListLimit = 96;
 constexpr double kShardMissShare = 0.05;
+// Where a lower level suffices, the estimate is good, and its own rule copes
+// better with removed rows. A trial level precedes this one, and the levels up
+// to kNeutralLevel select alike, so a calibration's interpolation holds.
+constexpr EffortLevel kMinShardSelectionLevel = kTrialLevels[1] + 1;
 // The ranking is deepened if the selection has more than this share of it.
 constexpr double kMaxSelectedDepthShare = 0.8;
 
@@ -265,10 +270,14 @@ class ProbeRule {
   }
 
   ProbeDecision DecideAtLevel(EffortLevel level, QueryType type) {
+    level_ = level;
     effort_ = GetEffort(level);
     list_limit_ = std::max(GetListLimit(level), GetMinListCount());
     ProbeDecision decision = SelectLists();
     decision.query_type = type;
+    decision.distrusts_cutoff =
+        decision.action == ProbeDecision::Action::kScan && !IsFirstRound() &&
+        MayLackNeighbors() && list_limit_ != SIZE_MAX;
     return decision;
   }
 
@@ -611,21 +620,20 @@ class ProbeRule {
   bool SelectsByShard() const {
     return goal_.calibrated_shard_count > 0 && models_.size() == 1 &&
            !goal_.has_filter && list_limit_ != SIZE_MAX &&
-           effort_.min_list_exponent == 0;
+           level_ >= kMinShardSelectionLevel && level_ <= kMaxEstimatedLevel;
   }
 
   // Returns the share of the hits for which a search asks a further shard.
   double ComputeSharePerShard() const {
-    // Its square halves the miss as the limit does. Greater limits take smaller
-    // steps, which lets a calibration end nearer to the target.
-    const double ratio = kReferenceListLimit / static_cast<double>(list_limit_);
+    const double ratio =
+        kReferenceListLimit /
+        static_cast<double>(GetListLimit(std::max(level_, kNeutralLevel)));
     // The parts of a shard that was split since the calibration yield less.
     const size_t shard_count =
         std::max(goal_.calibrated_shard_count + 1,
                  models_.front().shard_boundaries.size()) -
         1;
     return kShardMissShare * goal_.permitted_miss * ratio *
-           std::max(1.0, ratio) *
            static_cast<double>(goal_.calibrated_shard_count) /
            static_cast<double>(shard_count);
   }
@@ -670,6 +678,7 @@ class ProbeRule {
   uint64_t row_count_ = 0;  // Of all models.
   // Per model. Empty if a round has yielded fewer than k rows.
   std::vector<HitEstimate> estimates_;
+  EffortLevel level_ = 0;
   Effort effort_;
   size_t list_limit_ = SIZE_MAX;
 };

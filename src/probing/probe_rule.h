@@ -115,6 +115,9 @@ struct ProbeDecision {
   std::vector<uint32_t> ranks;  // Ascending, not empty and not yet scanned.
   size_t depth = 0;
   QueryType query_type = QueryType::kOrdinary;
+  // Whether removed rows may have caused this further round, in lists so large
+  // that the cutoff then hides many hits.
+  bool distrusts_cutoff = false;
 };
 
 // Returns the share of the scanned lists' rows that match the filter. Requires

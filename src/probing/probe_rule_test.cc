@@ -187,6 +187,24 @@ TestLists MakeLimitedLists() {
   return lists;
 }
 
+TEST(ProbeRuleTest, FurtherRoundInLimitedListsDistrustsTheCutoffAfterDeletes) {
+  const TestLists lists = MakeLimitedLists();
+  const size_t depth = lists.statistics.list_count;
+  ProbeGoal goal = MakeGoal(50, kNeutralLevel);
+  goal.calibrated_row_count = lists.statistics.row_count;
+  ProbeProgress progress = MakeProgress(4, lists.Rank(depth).distances[100]);
+  const auto distrusts_cutoff = [&] {
+    const ProbeDecision decision = lists.Decide(goal, progress, depth);
+    EXPECT_EQ(decision.action, Action::kScan);
+    return decision.distrusts_cutoff;
+  };
+  EXPECT_FALSE(distrusts_cutoff());
+  goal.may_lack_rows = true;
+  EXPECT_TRUE(distrusts_cutoff());
+  progress.has_intact_neighbors = true;
+  EXPECT_FALSE(distrusts_cutoff());
+}
+
 TEST(ProbeRuleTest, LimitOfAFilteredSearchGrowsWithTheRowsThatItsHitsSpan) {
   const TestLists lists = MakeLimitedLists();
   const size_t depth = lists.statistics.list_count;
@@ -227,15 +245,18 @@ TEST(ProbeRuleTest, SelectsTheShardsThatYieldTheMostHitsIfCalibratedSo) {
     return lists.Decide(make_goal(level), {}, kDepth).ranks;
   };
   const std::vector<uint32_t> ranks = select_ranks(8);
-  EXPECT_TRUE(std::ranges::includes(ranks, select_ranks(7)));
+  EXPECT_EQ(select_ranks(6), ranks);
+  EXPECT_TRUE(std::ranges::includes(select_ranks(10), ranks));
   EXPECT_GT(select_ranks(10).size(), ranks.size());
-  EXPECT_THAT(select_ranks(0), testing::Contains(0));
+  EXPECT_THAT(ranks, testing::Contains(0));
   // A list of an asked shard is worth scanning at a far greater rank.
   EXPECT_GT(ranks.back(), 2 * ranks.size());
 
   ProbeGoal stored_goal = make_goal(8);
   stored_goal.calibrated_shard_count = 0;
   EXPECT_NE(lists.Decide(stored_goal, {}, kDepth).ranks, ranks);
+  stored_goal.levels.trial_level = 5;
+  EXPECT_EQ(lists.Decide(stored_goal, {}, kDepth).ranks, select_ranks(5));
 
   // Only hits that are much farther than expected cause a further round.
   const ListRanking ranking = lists.Rank(kDepth);

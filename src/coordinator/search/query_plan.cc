@@ -56,7 +56,7 @@ void QueryPlan::ApplyRule() {
       step_ = SearchStep::kMergeTail;
       return;
     case ProbeDecision::Action::kScan:
-      return BeginRuleRound(decision.ranks);
+      return BeginRuleRound(decision.ranks, decision.distrusts_cutoff);
     case ProbeDecision::Action::kScanAllExactly:
       is_exact_ = true;
       return BeginUnrankedRound();
@@ -89,7 +89,6 @@ void QueryPlan::BeginRound(ProbeRange range) {
 }
 
 bool QueryPlan::AreHitsBeyondCutoff() const {
-  if (margins_.cutoff == ScanMargins{}.cutoff) return false;
   // The spare candidates depend on a predicted threshold.
   const size_t count = setup_->GetDecisiveCount();
   return matches_.candidates.size() < count ||
@@ -97,10 +96,12 @@ bool QueryPlan::AreHitsBeyondCutoff() const {
              kMaxKeyPerCutoff * margins_.cutoff;
 }
 
-void QueryPlan::BeginRuleRound(std::vector<uint32_t> ranks) {
+void QueryPlan::BeginRuleRound(std::vector<uint32_t> ranks,
+                               bool distrusts_cutoff) {
   // If the hits lie much farther than the cutoff assumed, as after deletes, a
   // further round also repeats the first one without it.
-  if (!is_first_round_ && AreHitsBeyondCutoff()) {
+  if (!is_first_round_ && margins_.cutoff != ScanMargins{}.cutoff &&
+      (distrusts_cutoff || AreHitsBeyondCutoff())) {
     for (uint32_t rank = range_.begin; rank < range_.end; ++rank) {
       if (!range_.IsSkipped(rank)) ranks.push_back(rank);
     }

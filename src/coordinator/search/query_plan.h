@@ -125,7 +125,7 @@ class QueryPlan {
   ScanMargins ChooseMargins() const;
   // Requires the candidates in the order in which the rule leaves them.
   bool AreHitsBeyondCutoff() const;
-  void BeginRuleRound(std::vector<uint32_t> ranks);
+  void BeginRuleRound(std::vector<uint32_t> ranks, bool distrusts_cutoff);
   // Prepares for a round that scans the earlier rounds' lists again.
   void DiscardRounds();
   void BeginRound(ProbeRange range);
