@@ -48,7 +48,9 @@ If over 1/32 of the hits are far, the wide reference runs after all, so a class 
 
 The first version had eight times the lists, and a list margin of 1 in the others. With the limit of 4M rows removed, it passed the twelve tests of audits on real processes, once.
 In 382 audits on the cluster, it took 290 ms against 700 for the wide reference, and seed rounds brought the trials to 78 ms. But it lost 0.1% of the hits, where we had expected 0.02%:
-a hit in a far list lies at the edge of its fine list, so the default bound loses it far more often than other hits.
+a hit in a far list lies at the edge of its fine list, so the default bound loses it far more often than other hits. The cost and the loss of the final version are not measured.
+
+On 400 workers, the first audits of a new collection took about 15 cores. After a restart, the background threads had under 1 core at 10,000 to 15,000 queries/s.
 
 - Row margins of 2 would save more, but [views of one item](bug-row-codes-discard-views.md) need 4, and this dataset cannot show that.
 - Omitting the far lists would be blind to exactly the queries that audits exist for.

@@ -38,7 +38,14 @@ The stolen time also differed, 17 against 13%, so the latency is only indicative
 
 **Wrong guess.** A lagging relay seemed to explain the tail at low rates. But p99 fell by at most a quarter with an older snapshot; most of it is the host's delay in waking idle cores.
 
-**A misleading measurement.** With 100 workers on one machine, the packets fell only from 43,000 to between 33,000 and 38,000 per second. 12,000 of those were heartbeats of the import's connections, which close after 90 s.
+The final design, with 100 workers on one loaded machine at 100 queries/s, in alternating runs. The last run starved during its import. About 12,000 of the packets are heartbeats of the import's connections, which close after 90 s.
+
+| | Before | After |
+|---|---|---|
+| Packets per second | 40,900; 43,300; 40,100 | 30,000; 32,000 |
+| A worker's event loop with its scans, ms per second | 19.2; 19.9; 17.9 | 13.3; 13.3 |
+
+On 400 workers at 15,000 queries/s, a machine with two relays sent 11 MB/s and 1,940 packets/s, against 0.4 and 1,480 without one, and used about 0.1 cores more. Only one of the twelve least idle machines had a relay; most had lost half of their time to the host.
 
 ## Costs
 
@@ -57,4 +64,4 @@ On one machine with 100 workers that started one after another, 1,437 idle conne
 ## Flushes into many shards
 
 A flush builds a segment per shard, and its commit repeats all running searches. With 1,600 shards, the age limit of 60 s made segments of seven rows. It is now a quarter of a second per shard, so the limit of 64 MiB decides there:
-by arithmetic, 230 writes/s of 768 dimensions are flushed every 119 s. The mean tail doubles to 11,000 rows. A higher limit was not built, because every query scans the tail, every node holds it, and a restarted node fetches it.
+by arithmetic, 230 writes/s of 768 dimensions are flushed every 119 s. The mean tail doubles to 11,000 rows. A higher limit was not built, because every query scans the tail, every node holds it, and a restarted node fetches it. The latency during a flush or a fold on 400 workers was not measured, and folds are unchanged.
