@@ -10,7 +10,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [The cost of a scan per code](scan-cost.md): prefetching, byte planes and batched projection, against the limit of memory.
 - [The scan of one query on one of 400 workers](single-query-scan.md): its roofline, and a shorter loop over row codes.
 - [Measuring the list margin and the cutoff](measured-pruning.md): what a large collection's scan skips, and why it has no more lists.
-- [Selecting shards by their yield](shard-selection.md): fewer workers per query, and the calibration's reserve.
+- [Selecting shards by their yield](shard-selection.md): fewer workers per query, deletes near the queries, and why the calibration keeps its reserve.
 - [Scan margins in the effort levels](scan-margins.md): how wide the codes' bounds are at each effort level.
 - [Segment format 3](segment-format-3.md): float16 rows, duplicates and the vector index.
 - [Reading rows that are outside the page cache](disk-reads.md): a spare thread runs while a query waits for rows.

@@ -49,6 +49,9 @@ The threshold is inversely proportional to the level's limit. With its square, e
 The calibration stores the shard count. Without it, levels of one rule would be used by the other after a retraining or a first shuffle, and shards that are split for new workers would fall below the threshold.
 Filtered searches, two models and stored calibrations keep the limit and the dropping.
 
+On 400 workers with 300M rows, the calibration chose a list margin of 1.2, a cutoff increase of 0.06 and level 11, still with the smaller reserve below. A query scanned 141 lists on 19 to 21 workers, for a recall of 0.961.
+Before, it scanned 113 on 22, for 0.967. Workers per query also rise with the load, since slow holders are avoided.
+
 ## Deletes near the queries
 
 A tester found a recall@50 of 0.927 on 17M real rows of 12 dimensions, once the nearest 400 rows of each query were deleted. Before this work it was 0.920. We reproduced it on 4M of those rows, with the limit
@@ -69,8 +72,11 @@ the round whenever rows may be absent near the query. Where the levels up to 5 s
 
 ## The calibration's reserve
 
-A level had to keep the mean miss plus three standard errors below 0.9 of the permitted one. The tenth is for skewed traffic, whose deviation is independent of the sample's. From a million rows, the two now add by their squares.
-With a standard error of 0.0018, that allows a mean miss of 4.26% instead of 3.95%, which by the power above is 6% of the scans. Under the new rule the standard error is about 0.001, and the gain is 5%.
+A level must keep the mean miss plus three standard errors below 0.9 of the permitted one. We took the tenth to be for skewed traffic, whose deviation is independent of the sample's, and added the two by their squares (`dd4125be`).
+That allows about 0.003 more miss, or by the power above 5 to 6% fewer scans.
+
+**It was reverted.** On 4M real rows of 12 dimensions, it chose one level less, and 1,500 queries from other images then had a recall@10 of 0.950 and a recall@50 of 0.953, against 0.956 and 0.959. Such queries are harder than stored
+rows. So the reserve also covers a bias, which adds linearly.
 
 ## Filters
 

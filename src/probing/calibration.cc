@@ -120,12 +120,6 @@ std::vector<EffortLevel> FitBucketLevels(const CalibrationTrials& trials,
           ? kUsedMissShare * permitted_miss
           : std::max(kSmallUsedMissShare * permitted_miss,
                      std::min(permitted_miss, kMaxUnreservedMiss));
-  // In a large collection, the reserve covers only the traffic's deviation from
-  // the mean, which is independent of the sample's.
-  const double independent_reserve =
-      row_count >= kSmallRowCount && type != QueryType::kCentral
-          ? permitted_miss - used_miss
-          : 0;
   std::vector<EffortLevel> levels;
   EffortLevel lower_end_level = 0;
   for (size_t bucket = 0; bucket < kBucketKs.size(); ++bucket) {
@@ -135,9 +129,7 @@ std::vector<EffortLevel> FitBucketLevels(const CalibrationTrials& trials,
          {&trials.unseen_items[bucket], &trials.further_views[bucket]}) {
       if (series->empty()) continue;
       level = std::max(
-          {level,
-           FitLevel(*series, kErrorCount, used_miss, permitted_miss,
-                    independent_reserve),
+          {level, FitLevel(*series, kErrorCount, used_miss, permitted_miss),
            std::min(kAllListsLevel,
                     FitLevel(SelectHardTrials(*series), kHardErrorCount,
                              permitted_miss, permitted_miss))});

@@ -84,16 +84,6 @@ TEST(FitBucketLevelsTest, RequiresMoreForNoisyRecallsAndSmallCollections) {
   EXPECT_EQ(FitFirstBucket(MakeSeries(0.175), 0.95, kRowCount - 1), 9);
 }
 
-TEST(FitBucketLevelsTest, AddsTheSquaresOfTheReserveAndTheSamplingError) {
-  // At level 8, the mean is 0.042. Three standard errors are 0.0056, and the
-  // reserve is 0.005.
-  const CalibrationTrials trials{.unseen_items = {MakeSeries(0.168, 2)}};
-  EXPECT_EQ(FitBucketLevels(trials, 0.95, kRowCount)[0], 8);
-  EXPECT_EQ(FitBucketLevels(trials, 0.95, kRowCount, QueryType::kCentral)[0],
-            9);
-  EXPECT_EQ(FitFirstBucket(MakeSeries(0.176, 2)), 9);
-}
-
 TEST(FitBucketLevelsTest, ReservesLevelZeroForTrialsWithoutALowerLimit) {
   EXPECT_EQ(FitFirstBucket(MakeSeries(0.01)), 0);
   EXPECT_EQ(FitFirstBucket(MakeSeries(0.04)), 1);

@@ -30,8 +30,7 @@ std::pair<size_t, double> LocateLevel(EffortLevel level) {
 
 }  // namespace
 
-MissBound::MissBound(std::span<const LevelTrial> trials, double error_count,
-                     double reserve) {
+MissBound::MissBound(std::span<const LevelTrial> trials, double error_count) {
   double weight_sum = 0;
   double squared_weight_sum = 0;
   for (const LevelTrial& trial : trials) {
@@ -52,11 +51,8 @@ MissBound::MissBound(std::span<const LevelTrial> trials, double error_count,
     // further trial of the greatest deviation.
     const double variance = std::max(0.0, mean_square - (mean * mean)) +
                             (error_count < 0 ? resolution : 0);
-    double error = error_count * std::sqrt(variance * resolution);
-    if (reserve > 0) {
-      error = std::sqrt((error * error) + (reserve * reserve)) - reserve;
-    }
-    misses_[i] = std::max(kMinMiss, mean + error);
+    misses_[i] = std::max(
+        kMinMiss, mean + (error_count * std::sqrt(variance * resolution)));
   }
 }
 
@@ -77,12 +73,11 @@ EffortLevel MissBound::FindLevel(double miss) const {
 }
 
 EffortLevel FitLevel(std::span<const LevelTrial> trials, double error_count,
-                     double allowed_miss, double permitted_miss,
-                     double reserve) {
+                     double allowed_miss, double permitted_miss) {
   if (MissBound(trials, 0).GetMiss(kAllListsLevel) > permitted_miss) {
     return kExactLevel;
   }
-  const MissBound bound(trials, error_count, reserve);
+  const MissBound bound(trials, error_count);
   return bound.FindLevel(std::max(
       allowed_miss,
       bound.GetMiss(kAllListsLevel) + (kMinListMissShare * allowed_miss)));

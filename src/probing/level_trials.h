@@ -25,11 +25,8 @@ struct LevelTrial {
 class MissBound {
  public:
   // Lies `error_count` standard errors above the mean, or below it if that is
-  // negative. If the caller keeps a `reserve` for an independent error, the
-  // bound only adds what the root of the sum of both squares exceeds that by.
-  // Requires a trial.
-  MissBound(std::span<const LevelTrial> trials, double error_count,
-            double reserve = 0);
+  // negative. Requires a trial.
+  MissBound(std::span<const LevelTrial> trials, double error_count);
 
   // Returns 0 for kExactLevel.
   double GetMiss(EffortLevel level) const;
@@ -44,10 +41,8 @@ class MissBound {
 // Returns the least level whose miss is at most `allowed_miss`, at a confidence
 // of `error_count` standard errors. Returns kExactLevel only if the mean miss
 // of all lists exceeds `permitted_miss`, since that level costs far more.
-// `reserve` is that of MissBound.
 EffortLevel FitLevel(std::span<const LevelTrial> trials, double error_count,
-                     double allowed_miss, double permitted_miss,
-                     double reserve = 0);
+                     double allowed_miss, double permitted_miss);
 
 // Returns the mean probe count at `level`, and at least 1. Requires a trial.
 uint32_t InterpolateProbeCount(std::span<const LevelTrial> trials,
