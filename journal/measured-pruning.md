@@ -55,7 +55,8 @@ The measurement needs no search of all lists, and took 2 s of 13 for 1.1M rows.
 
 Under `dot`, with an explicit `nprobe`, and for central queries, the margins still follow from the size.
 
-The calibration's reference now uses 1.25 times the measured margin in place of 4, at which it scanned every code of the collection. That pays for 1,024 queries instead of 512 from 32M rows on.
+The calibration's reference now uses 1.25 times the measured margin in place of 4, at which it scanned every code of the collection. That pays in part for 1,024 queries instead of 512 from 32M rows on:
+the calibration took 88 s instead of 70 on 60M rows, and about 100 s instead of 76 on 300M. There, margins of 1, 1.1, 1.2 and 1.35 lost 1.6, 0.67, 0.29 and 0.03% of the hits.
 
 ## The first round of a few lists
 
