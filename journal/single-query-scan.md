@@ -68,7 +68,8 @@ The loop of only loads, in ns per block, twice on the development machine and on
 | 16 and 8 | 21, 23 | 46, 38 | 29, 27, 24 | 50, 37, 47 |
 | **24, 16 and 8** | 25, 19 | 29, 29 | 23, 24, 24 | 36, 32, 36 |
 
-The real scan on Zen 4 is mostly bound by computation, so a request gained only 1 to 3% with the margin 1, and lost 1% with the margin 2. The change was made for Zen 5, whose kernel took 57 ns per block
+The real scan on Zen 4 is mostly bound by computation, so a request gained only 1 to 3% with the margin 1, and lost 1% with the margin 2. Against a single prefetch without one to L1, alternating by request, it gained 3 to 6% with the margins 1 and 1.2, and nothing with 2. Four prefetches were 2 to 4% slower than three.
+The change was made for Zen 5, whose kernel took 57 ns per block
 of probed rows before all changes here; **its gain in the real scan there was not measured.** With AVX2, three prefetches cost 2.5% and two nothing, so it has two.
 The prefetch to L1 is gone. It had gained 6% of this loop on [Emerald Rapids](scan-cost.md), which was not measured again.
 
@@ -92,4 +93,6 @@ The prefetch to L1 is gone. It had gained 6% of this loop on [Emerald Rapids](sc
 ## What is left
 
 With the margin 1, a request reads 2.1 MB, which is 80 µs as one stream and about 115 µs with the gaps, against 175. No stage but the row codes has over a tenth of it.
+On 400 workers at 12,000 searches per second, after all changes of this release up to `465bb9dd`, the query threads took 9.0 ms per query, and now included the event loop. They had taken 23 ms, and the loops 6.
+In two machines' profiles, row codes were 29 and 31% of that, the kernel 12 and 20%, the projection and the fine codes 5 to 7% each, and refinements 6 to 7%. A machine read from its disk 3 times per second.
 A further factor needs fewer bytes: smaller lists, narrower margins, or fewer workers per query.
