@@ -185,6 +185,11 @@ TEST_F(SegmentFanoutTest, DelaysAHedgeByTheQueueOfAHolderButNotItsLatency) {
       tracker_.RecordWorkerTime(node_id, 1ms, node_id == "b" ? 41ms : 1ms);
     }
   }
+  // Restores the mean of all workers.
+  for (int i = 0; i < 1000; ++i) {
+    tracker_.RecordRequest("e", 1ms, kStart);
+    tracker_.RecordResponse("e", 1ms, 1ms, kStart);
+  }
   SegmentFanout fanout = StartFanout({"ab", "cd"});
   fanout.HandleTimeout(kStart + 30ms);
   EXPECT_EQ(GetAskedNodes(fanout), "acd");
@@ -192,6 +197,19 @@ TEST_F(SegmentFanoutTest, DelaysAHedgeByTheQueueOfAHolderButNotItsLatency) {
   EXPECT_EQ(GetAskedNodes(fanout), "acd");
   fanout.HandleTimeout(kStart + 110ms);
   EXPECT_EQ(GetAskedNodes(fanout), "acdb");
+}
+
+TEST_F(SegmentFanoutTest, DelaysAHedgeWhileAllResponsesAreLate) {
+  for (int i = 0; i < 1000; ++i) {
+    tracker_.RecordRequest("c", 1ms, kStart);
+    tracker_.RecordResponse("c", 1ms, 26ms, kStart);
+    tracker_.RecordWorkerTime("c", 1ms, 1ms);
+  }
+  SegmentFanout fanout = StartFanout({"ab"});
+  fanout.HandleTimeout(kStart + 45ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "a");
+  fanout.HandleTimeout(kStart + 55ms);
+  EXPECT_EQ(GetAskedNodes(fanout), "ab");
 }
 
 TEST_F(SegmentFanoutTest, HedgesToASilentHolderOnlyOnceItHasAnswered) {

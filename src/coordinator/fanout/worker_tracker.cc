@@ -65,7 +65,7 @@ WorkerTracker::Cost WorkerTracker::GetCost(const NodeId& node_id,
 Duration WorkerTracker::PredictQueueTime(const NodeId& node_id,
                                          MonotonicTime now) const {
   const auto found = workers_.find(node_id);
-  if (found == workers_.end()) return Duration::zero();
+  if (found == workers_.end()) return mean_overhead_;
   const WorkerState& worker = found->second;
   Duration queue_time =
       HasRecentSamples(worker, now) ? worker.mean_queue_time : Duration::zero();
@@ -73,7 +73,7 @@ Duration WorkerTracker::PredictQueueTime(const NodeId& node_id,
   if (worker.outstanding_work > Duration::zero()) {
     queue_time = std::max(queue_time, worker.last_queue_time);
   }
-  return queue_time + PredictStallTime(worker, now);
+  return mean_overhead_ + queue_time + PredictStallTime(worker, now);
 }
 
 std::optional<Duration> WorkerTracker::FindMeanOverhead(

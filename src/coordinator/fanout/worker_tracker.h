@@ -39,7 +39,9 @@ class WorkerTracker {
 
   Cost GetCost(const NodeId& node_id, MonotonicTime now) const;
 
-  // Returns how long a request would now wait on the worker itself.
+  // Returns how long a request would now wait in queues that it also lengthens:
+  // the worker's own, and those of this node and the network, which the mean
+  // overhead of all workers stands for.
   Duration PredictQueueTime(const NodeId& node_id, MonotonicTime now) const;
 
   // Returns the mean overhead of the worker's last responses, however old.
