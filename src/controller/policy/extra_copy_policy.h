@@ -1,6 +1,7 @@
-// Decides which shards get copies beyond `replication_factor`. The extra
-// holders are the last of a segment's `node_ids`. Performs no I/O. See
-// journal/extra-copies.md.
+// Decides which shards get copies beyond `replication_factor`: those with many
+// searches, and those whose holders are all slow. The extra holders are the
+// last of a segment's `node_ids`. Performs no I/O. See journal/extra-copies.md
+// and journal/slow-workers.md.
 
 #pragma once
 
@@ -8,12 +9,9 @@
 #include <vector>
 
 #include "controller/policy/repair_policy.h"
-#include "sivf/worker_task.pb.h"
+#include "controller/policy/worker_latencies.h"
 
 namespace sivf {
-
-// The reports of the responsive workers that are not draining.
-using WorkerLoads = std::map<NodeId, proto::ShardLoads>;
 
 class ExtraCopyPolicy {
  public:
@@ -28,6 +26,7 @@ class ExtraCopyPolicy {
                                      MonotonicTime now, const ZoneMap& zones);
 
  private:
+  WorkerLatencies latencies_;
   bool was_imbalanced_ = false;
   // By a shard's first list: since when it has had an unnecessary copy.
   std::map<ListId, MonotonicTime> surplus_start_times_;
