@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <limits>
 #include <optional>
 #include <utility>
 
@@ -49,9 +48,8 @@ class LoadModel {
   };
 
   LoadModel(const proto::Manifest& manifest, const WorkerLoads& loads,
-            const WorkerLatencies& latencies, const ZoneMap& zones)
+            const ZoneMap& zones)
       : manifest_(manifest),
-        latencies_(latencies),
         zones_(zones),
         layout_(manifest),
         replication_factor_(manifest.settings().replication_factor()) {
@@ -80,20 +78,11 @@ class LoadModel {
 
   std::vector<Shard>& GetShards() { return shards_; }
 
-  // Returns the holders that `shard` keeps. They are in as many zones as
-  // possible.
-  NodeIds SelectNeededHolders(const Shard& shard) const {
-    NodeIds holders = zones_.OrderByZone(shard.holders);
-    const auto fast_holder = std::ranges::find_if(
-        holders,
-        [&](const NodeId& node_id) { return !latencies_.WasSlow(node_id); });
-    const size_t count =
-        std::max({replication_factor_,
-                  static_cast<size_t>(fast_holder - holders.begin()) + 1,
-                  static_cast<size_t>(std::ceil(
-                      shard.load / (kRemovalFactor * mean_copy_load_)))});
-    holders.resize(std::min(count, holders.size()));
-    return holders;
+  // Returns the number of holders that `shard` keeps.
+  size_t CountNeededHolders(const Shard& shard) const {
+    return std::max<size_t>(
+        replication_factor_,
+        std::ceil(shard.load / (kRemovalFactor * mean_copy_load_)));
   }
 
   // A missing report means an unknown load, and possibly a lost copy.
@@ -105,20 +94,15 @@ class LoadModel {
            });
   }
 
-  // Adds one copy of the shard that needs it most: a slow shard by the delay
-  // of its load, or else a hot one by its load per copy. Returns whether there
-  // is such a shard.
+  // Adds one copy of the shard with the highest load per copy that should have
+  // another. Returns whether there is such a shard.
   bool AddCopy() {
     std::vector<Shard*> candidates;
     for (Shard& shard : shards_) {
-      if (CanChangeHolders(shard) && (IsHot(shard) || IsSlow(shard)) &&
-          CanSendCopy(shard)) {
-        candidates.push_back(&shard);
-      }
+      if (NeedsCopy(shard)) candidates.push_back(&shard);
     }
-    std::ranges::sort(candidates, {}, [&](const Shard* shard) {
-      return std::pair(IsSlow(*shard) ? -shard->load * GetMinExcess(*shard) : 0,
-                       -shard->load / shard->holders.size());
+    std::ranges::sort(candidates, {}, [](const Shard* shard) {
+      return -shard->load / shard->holders.size();
     });
     for (Shard* shard : candidates) {
       if (const std::optional<NodeId> node_id = ChooseDestination(*shard)) {
@@ -193,33 +177,18 @@ class LoadModel {
   }
 
   // Replica choice can even out the holders, so their mean load decides.
-  bool IsHot(const Shard& shard) const {
+  bool NeedsCopy(const Shard& shard) const {
     return shard.load >
                kAdditionFactor * mean_copy_load_ * shard.holders.size() &&
+           CanChangeHolders(shard) && CanSendCopy(shard) &&
            GetMeanHolderLoad(shard) > kOverloadFactor * mean_worker_load_;
   }
 
-  double GetMinExcess(const Shard& shard) const {
-    double excess = std::numeric_limits<double>::infinity();
-    for (const NodeId& node_id : shard.holders) {
-      excess = std::min(excess, latencies_.GetRelativeExcess(node_id));
-    }
-    return excess;
-  }
-
-  // Neither replica choice nor a hedge helps the searches of such a shard.
-  bool IsSlow(const Shard& shard) const {
-    return shard.load > 0 && GetMinExcess(shard) > 1;
-  }
-
-  // Returns a worker that has space, preferably in a zone without a holder. For
-  // a slow shard, that is the fastest. Otherwise it is the least loaded, unless
-  // the copy would give it more load than the holders have. A slow worker has
-  // little load only because searches avoid it.
+  // Returns the least loaded worker that has space, unless the copy would give
+  // it more load than the holders have. Prefers a zone without a holder.
   std::optional<NodeId> ChooseDestination(const Shard& shard) const {
     std::optional<NodeId> destination;
     std::pair<bool, double> best_rank;
-    const bool is_slow = IsSlow(shard);
     const double max_load =
         GetMaxHolderLoad(shard) - (shard.load / (shard.holders.size() + 1));
     for (const auto& [node_id, worker] : workers_) {
@@ -227,14 +196,12 @@ class LoadModel {
           worker.available_disk_bytes >= kFreeDiskFactor * shard.byte_count &&
           (worker.extra_byte_count == 0 ||
            worker.extra_byte_count + shard.byte_count <= max_extra_byte_count_);
-      if (!has_space || worker.is_receiving || latencies_.WasSlow(node_id) ||
-          (!is_slow && worker.load >= max_load) ||
+      if (!has_space || worker.is_receiving || worker.load >= max_load ||
           ContainsNode(shard.holders, node_id)) {
         continue;
       }
-      const std::pair rank(
-          zones_.CountNodesInZone(node_id, shard.holders) > 0,
-          is_slow ? latencies_.GetRelativeExcess(node_id) : worker.load);
+      const std::pair rank(zones_.CountNodesInZone(node_id, shard.holders) > 0,
+                           worker.load);
       if (!destination.has_value() || rank < best_rank) {
         destination = node_id;
         best_rank = rank;
@@ -260,7 +227,6 @@ class LoadModel {
   }
 
   const proto::Manifest& manifest_;
-  const WorkerLatencies& latencies_;
   const ZoneMap& zones_;
   const ShardLayout layout_;
   const size_t replication_factor_;
@@ -277,18 +243,18 @@ std::vector<SegmentMove> ExtraCopyPolicy::PlanMoves(
     const proto::Manifest& manifest, const WorkerLoads& loads,
     MonotonicTime now, const ZoneMap& zones) {
   if (loads.empty() || ShardLayout(manifest).GetShards().empty()) return {};
-  latencies_.RecordLoads(loads, now);
-  LoadModel model(manifest, loads, latencies_, zones);
+  LoadModel model(manifest, loads, zones);
   std::map<ListId, MonotonicTime> previous_times =
       std::exchange(surplus_start_times_, {});
   bool has_removal = false;
   for (LoadModel::Shard& shard : model.GetShards()) {
-    NodeIds needed_holders = model.SelectNeededHolders(shard);
-    if (needed_holders.size() == shard.holders.size()) continue;
+    const size_t needed_count = model.CountNeededHolders(shard);
+    if (needed_count >= shard.holders.size()) continue;
     const MonotonicTime start_time =
         previous_times.try_emplace(shard.list_begin, now).first->second;
     if (now - start_time >= kRemovalDelay && model.CanChangeHolders(shard)) {
-      shard.holders = std::move(needed_holders);
+      shard.holders = zones.OrderByZone(shard.holders);
+      shard.holders.resize(needed_count);
       has_removal = true;
     } else {
       surplus_start_times_[shard.list_begin] = start_time;

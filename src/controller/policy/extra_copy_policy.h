@@ -1,7 +1,6 @@
-// Decides which shards get copies beyond `replication_factor`: those with many
-// searches, and those whose holders are all slow. The extra holders are the
-// last of a segment's `node_ids`. Performs no I/O. See journal/extra-copies.md
-// and journal/slow-workers.md.
+// Decides which shards get copies beyond `replication_factor`. The extra
+// holders are the last of a segment's `node_ids`. Performs no I/O. See
+// journal/extra-copies.md.
 
 #pragma once
 
@@ -9,9 +8,12 @@
 #include <vector>
 
 #include "controller/policy/repair_policy.h"
-#include "controller/policy/worker_latencies.h"
+#include "sivf/worker_task.pb.h"
 
 namespace sivf {
+
+// The reports of the responsive workers that are not draining.
+using WorkerLoads = std::map<NodeId, proto::ShardLoads>;
 
 class ExtraCopyPolicy {
  public:
@@ -26,7 +28,6 @@ class ExtraCopyPolicy {
                                      MonotonicTime now, const ZoneMap& zones);
 
  private:
-  WorkerLatencies latencies_;
   bool was_imbalanced_ = false;
   // By a shard's first list: since when it has had an unnecessary copy.
   std::map<ListId, MonotonicTime> surplus_start_times_;

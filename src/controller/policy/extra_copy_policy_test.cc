@@ -11,21 +11,21 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
-// 40 shards of one segment on a ring of workers, which share each shard's load
-// evenly.
+// 40 shards of one segment on 10 workers, which share each shard's load evenly.
 class ExtraCopyPolicyTest : public ::testing::Test {
  protected:
   static constexpr int kShardCount = 40;
+  static constexpr int kWorkerCount = 10;
 
-  explicit ExtraCopyPolicyTest(int worker_count = 10) {
+  ExtraCopyPolicyTest() {
     manifest_.mutable_shard_map()->set_fingerprint("a");
     manifest_.mutable_shard_map()->add_boundaries(0);
-    for (int i = 0; i < worker_count; ++i)
+    for (int i = 0; i < kWorkerCount; ++i)
       workers_.push_back(absl::StrFormat("n%d", i));
     for (int i = 0; i < kShardCount; ++i) {
       proto::SegmentInfo& segment = AddTestSegment(
           manifest_, 500'000,
-          {workers_[i % worker_count], workers_[(i + 1) % worker_count]});
+          {workers_[i % kWorkerCount], workers_[(i + 1) % kWorkerCount]});
       segment.set_list_begin(i);
       segment.set_list_end(i + 1);
       manifest_.mutable_shard_map()->add_boundaries(i + 1);
@@ -37,12 +37,6 @@ class ExtraCopyPolicyTest : public ::testing::Test {
     for (const proto::SegmentInfo& segment : manifest_.segments()) {
       for (const NodeId& node_id : segment.node_ids()) {
         loads[node_id].set_available_disk_bytes(available_disk_bytes_);
-        loads[node_id].set_scans_per_second(scans_per_second_);
-        const auto overhead = overheads_.find(node_id);
-        loads[node_id].set_mean_overhead_us((overhead == overheads_.end()
-                                                 ? usual_overhead_
-                                                 : overhead->second) /
-                                            1us);
         proto::ShardLoads::Shard& shard = *loads[node_id].add_shards();
         shard.set_list_begin(segment.list_begin());
         shard.set_core_count(shard_loads_[segment.list_begin()] /
@@ -77,9 +71,6 @@ class ExtraCopyPolicyTest : public ::testing::Test {
   NodeIds workers_;
   std::vector<double> shard_loads_ = std::vector(kShardCount, 0.25);
   uint64_t available_disk_bytes_ = uint64_t{1} << 40;
-  double scans_per_second_ = 100;
-  Duration usual_overhead_ = 6ms;
-  std::map<NodeId, Duration> overheads_;  // The exceptions.
   NodeId silent_node_id_;
   ZoneMap zones_;
   ExtraCopyPolicy policy_;
@@ -168,65 +159,6 @@ TEST_F(ExtraCopyPolicyTest, RepairAndRebalancingKeepExtraCopies) {
   std::erase(workers_, "n0");
   EXPECT_THAT(PlanRepairs(manifest_, {workers_, workers_, {"n0"}}),
               Contains(SegmentMove{1, expected}));
-}
-
-TEST_F(ExtraCopyPolicyTest, IgnoresTheLatenciesOfFewWorkers) {
-  overheads_ = {{"n0", 50ms}, {"n1", 50ms}};
-  EXPECT_EQ(RunFor(5min), 0);
-}
-
-class SlowHolderTest : public ExtraCopyPolicyTest {
- protected:
-  SlowHolderTest() : ExtraCopyPolicyTest(kShardCount) {}
-};
-
-TEST_F(SlowHolderTest, CopiesAShardToTheFastestWorkerIfAllHoldersAreSlow) {
-  overheads_ = {{"n0", 50ms}, {"n5", 50ms}, {"n7", 2ms}};
-  EXPECT_EQ(RunFor(5min), 0);
-  overheads_["n1"] = 10ms;
-  RunFor(1s);
-  EXPECT_THAT(GetFirstShardHolders(), SizeIs(2));
-  RunFor(1min);
-  EXPECT_THAT(GetFirstShardHolders(), ElementsAre("n0", "n1", "n7"));
-  EXPECT_EQ(RunFor(1h), 0);
-}
-
-TEST_F(SlowHolderTest, KeepsTheCopyUntilAHolderHasBeenFastForLong) {
-  overheads_ = {{"n0", 50ms}, {"n1", 50ms}};
-  EXPECT_EQ(RunFor(1min), 1);
-  overheads_.erase("n1");
-  EXPECT_EQ(RunFor(WorkerLatencies::kHistoryDuration), 0);
-  EXPECT_EQ(RunFor(3min), 1);
-  EXPECT_THAT(GetFirstShardHolders(), ElementsAre("n0", "n1"));
-}
-
-TEST_F(SlowHolderTest, RemovesTheCopyLongAfterTheLastSearch) {
-  overheads_ = {{"n0", 50ms}, {"n1", 50ms}};
-  EXPECT_EQ(RunFor(1min), 1);
-  scans_per_second_ = 0;
-  EXPECT_EQ(RunFor(WorkerLatencies::kHistoryDuration), 0);
-  EXPECT_EQ(RunFor(2min), 1);
-}
-
-TEST_F(SlowHolderTest, IgnoresSmallAndCommonDelaysAndLightTraffic) {
-  usual_overhead_ = 100us;
-  overheads_ = {{"n0", 2ms}, {"n1", 2ms}};
-  EXPECT_EQ(RunFor(1min), 0);
-  usual_overhead_ = 50ms;
-  overheads_ = {{"n0", 60ms}, {"n1", 60ms}};
-  EXPECT_EQ(RunFor(1min), 0);
-  scans_per_second_ = 5;
-  overheads_ = {{"n0", 200ms}, {"n1", 200ms}};
-  EXPECT_EQ(RunFor(1min), 0);
-}
-
-TEST_F(SlowHolderTest, CopiesNoHotShardToAWorkerThatSearchesAvoid) {
-  overheads_ = {{"n20", 50ms}};
-  shard_loads_[19] = shard_loads_[20] = 0.01;
-  RunFor(1min);
-  shard_loads_[0] = 5;
-  EXPECT_GT(RunFor(10s), 0);
-  EXPECT_THAT(GetFirstShardHolders(), ::testing::Not(Contains("n20")));
 }
 
 }  // namespace

@@ -153,10 +153,6 @@ Task<absl::StatusOr<SegmentReadOutcome>> FanoutDriver::ReadSegments(
         }
       }
       set_operation(attempts[i].targets, request);
-      if (const auto overhead = tracker_.FindMeanOverhead(attempts[i].node_id);
-          overhead.has_value() && request.has_scan()) {
-        request.mutable_scan()->set_mean_overhead_us(*overhead / 1us);
-      }
       if (request.scan().filter().size() > kMaxSmallFilterBytes) {
         large_filter_bytes += request.scan().filter().size();
       } else {

@@ -76,14 +76,6 @@ Duration WorkerTracker::PredictQueueTime(const NodeId& node_id,
   return mean_overhead_ + queue_time + PredictStallTime(worker, now);
 }
 
-std::optional<Duration> WorkerTracker::FindMeanOverhead(
-    const NodeId& node_id) const {
-  const auto found = workers_.find(node_id);
-  if (found == workers_.end()) return std::nullopt;
-  return std::max(Duration::zero(),
-                  mean_overhead_ + found->second.excess_overhead);
-}
-
 bool WorkerTracker::IsBacklogged(const NodeId& node_id,
                                  Duration min_overhead) const {
   const auto found = workers_.find(node_id);

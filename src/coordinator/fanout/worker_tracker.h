@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstddef>
-#include <optional>
 #include <string>
 #include <utility>
 
@@ -43,9 +42,6 @@ class WorkerTracker {
   // the worker's own, and those of this node and the network, which the mean
   // overhead of all workers stands for.
   Duration PredictQueueTime(const NodeId& node_id, MonotonicTime now) const;
-
-  // Returns the mean overhead of the worker's last responses, however old.
-  std::optional<Duration> FindMeanOverhead(const NodeId& node_id) const;
 
   // Returns whether a request to the worker is outstanding, and its last
   // response had at least `min_overhead`.

@@ -26,8 +26,6 @@ void LoadCounter::RecordScan(const proto::ShardMap& shard_map,
       shard_map.fingerprint() != request.fingerprint()) {
     return;
   }
-  overhead_count_ += request.has_mean_overhead_us();
-  overhead_sum_us_ += request.mean_overhead_us();
   std::span<const ListId> list_ids = ViewBytesAs<ListId>(request.list_ids());
   for (int query = 0; query < request.list_counts_size(); ++query) {
     const uint32_t list_count = request.list_counts(query);
@@ -47,10 +45,6 @@ proto::ShardLoads LoadCounter::TakeLoads(MonotonicTime now) {
   const double seconds =
       std::max<Duration>(1s, now - std::exchange(start_time_, now)) / 1.0s;
   proto::ShardLoads loads;
-  if (const uint64_t count = std::exchange(overhead_count_, 0); count > 0) {
-    loads.set_scans_per_second(static_cast<double>(count) / seconds);
-    loads.set_mean_overhead_us(std::exchange(overhead_sum_us_, 0) / count);
-  }
   for (const auto& [list_begin, work] :
        std::exchange(work_by_first_list_, {})) {
     proto::ShardLoads::Shard& shard = *loads.add_shards();

@@ -9,8 +9,7 @@
 namespace sivf {
 
 // Estimates the scan work that each shard of one collection causes on this
-// worker, and averages the latencies that the coordinators have observed of it.
-// Performs no I/O and reads no clock. Not thread-safe.
+// worker. Performs no I/O and reads no clock. Not thread-safe.
 class LoadCounter {
  public:
   explicit LoadCounter(MonotonicTime now) : start_time_(now) {}
@@ -27,8 +26,6 @@ class LoadCounter {
  private:
   MonotonicTime start_time_;
   uint32_t query_count_ = 0;
-  uint64_t overhead_count_ = 0;
-  uint64_t overhead_sum_us_ = 0;
   std::map<ListId, Duration> work_by_first_list_;
 };
 

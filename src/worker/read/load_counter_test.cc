@@ -37,25 +37,5 @@ TEST(LoadCounterTest, ChargesTheShardOfTheProbedListUnlessCalibrating) {
   EXPECT_EQ(counter.TakeLoads(start_time + 3s).shards_size(), 0);
 }
 
-TEST(LoadCounterTest, AveragesTheOverheadsOfEachInterval) {
-  proto::ShardMap shard_map;
-  for (const ListId boundary : {0, 8}) shard_map.add_boundaries(boundary);
-  const MonotonicTime start_time;
-  LoadCounter counter(start_time);
-  proto::ScanQueries request;
-  counter.RecordScan(shard_map, request, {});
-  for (const uint32_t overhead_us : {0, 1000, 5000}) {
-    request.set_mean_overhead_us(overhead_us);
-    counter.RecordScan(shard_map, request, {});
-  }
-  const proto::ShardLoads loads = counter.TakeLoads(start_time + 2s);
-  EXPECT_EQ(loads.scans_per_second(), 1.5);
-  EXPECT_EQ(loads.mean_overhead_us(), 2000);
-
-  counter.RecordScan(shard_map, request, {});
-  EXPECT_EQ(counter.TakeLoads(start_time + 4s).mean_overhead_us(), 5000);
-  EXPECT_EQ(counter.TakeLoads(start_time + 6s).scans_per_second(), 0);
-}
-
 }  // namespace
 }  // namespace sivf
