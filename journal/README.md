@@ -392,6 +392,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [raised-level-changes-query-class](bug-raised-level-changes-query-class.md),
 [recall-fails-across-cut-link](bug-recall-fails-across-cut-link.md),
 [recall-falls-after-training-commit](bug-recall-falls-after-training-commit.md),
+[removed-neighbors-in-large-collections](bug-removed-neighbors-in-large-collections.md),
 [replaced-category-misses-recall](bug-replaced-category-misses-recall.md),
 [search-by-id-exceeds-tail-k](bug-search-by-id-exceeds-tail-k.md),
 [search-misses-only-stored-view](bug-search-misses-only-stored-view.md),

@@ -29,8 +29,9 @@ constexpr double kUnusualProbeFactor = 2;
 constexpr double kUnusualExtraListCount = 3;
 
 // Nearly every collection under writes may lack rows, and the audits of a large
-// one take minutes. So from this size, only the check of late hits accounts for
-// removed rows, without further levels.
+// one take minutes. So from this size, only a query whose scans have reported
+// removed neighbors gets further levels. See
+// journal/bug-removed-neighbors-in-large-collections.md.
 constexpr uint64_t kMaxHeadroomRowCount = 1'000'000;
 
 // From this size, a stored row is as hard as an unseen query, and audits take
@@ -243,8 +244,16 @@ class ProbeRule {
   EffortLevel GetLevel(const EffortLevels& levels, QueryType type) const {
     return levels.GetLevel(
         goal_.GetClass(type), FindBucket(CountSpannedRows()),
-        goal_.has_filter ||
+        goal_.has_filter || NeedsLateHeadroom(type) ||
             (goal_.may_lack_rows && row_count_ < kMaxHeadroomRowCount));
+  }
+
+  // Returns whether the first round lacked the levels and margins that a
+  // smaller collection has for removed rows, and has found such rows.
+  bool NeedsLateHeadroom(QueryType type) const {
+    return progress_.has_removed_neighbors && !IsFirstRound() &&
+           row_count_ >= kMaxHeadroomRowCount && type == QueryType::kOrdinary &&
+           !goal_.levels.IsAudited(goal_.GetClass(type));
   }
 
   // Returns the scanned lists at which the estimate counts as satisfied. A
@@ -272,12 +281,17 @@ class ProbeRule {
   ProbeDecision DecideAtLevel(EffortLevel level, QueryType type) {
     level_ = level;
     effort_ = GetEffort(level);
+    // The tolerance would cancel the headroom.
+    if (NeedsLateHeadroom(type)) effort_.miss_tolerance = 1;
     list_limit_ = std::max(GetListLimit(level), GetMinListCount());
     ProbeDecision decision = SelectLists();
     decision.query_type = type;
-    decision.distrusts_cutoff =
-        decision.action == ProbeDecision::Action::kScan && !IsFirstRound() &&
-        MayLackNeighbors() && list_limit_ != SIZE_MAX;
+    if (decision.action == ProbeDecision::Action::kScan && !IsFirstRound()) {
+      decision.distrusts_narrow_margins = NeedsLateHeadroom(type);
+      decision.distrusts_cutoff =
+          decision.distrusts_narrow_margins ||
+          (MayLackNeighbors() && list_limit_ != SIZE_MAX);
+    }
     return decision;
   }
 

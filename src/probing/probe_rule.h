@@ -97,6 +97,9 @@ struct ProbeProgress {
   // Whether the scans have shown that hardly any row as near as the sample was
   // removed, although the collection may lack rows.
   bool has_intact_neighbors = false;
+  // Whether they have shown the opposite. Both are false if the workers cannot
+  // report removed rows.
+  bool has_removed_neighbors = false;
   QueryType query_type = QueryType::kOrdinary;  // That of the last decision.
 };
 
@@ -115,9 +118,11 @@ struct ProbeDecision {
   std::vector<uint32_t> ranks;  // Ascending, not empty and not yet scanned.
   size_t depth = 0;
   QueryType query_type = QueryType::kOrdinary;
-  // Whether removed rows may have caused this further round, in lists so large
-  // that the cutoff then hides many hits.
+  // Whether removed rows may have caused this further round, so that the cutoff
+  // may have hidden many hits.
   bool distrusts_cutoff = false;
+  // Whether this further round needs at least the default ScanMargins.
+  bool distrusts_narrow_margins = false;
 };
 
 // Returns the share of the scanned lists' rows that match the filter. Requires

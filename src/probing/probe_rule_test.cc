@@ -491,6 +491,40 @@ TEST(ProbeRuleTest, RemovedRowsRaiseTheLevelOnlyInASmallCollection) {
   }
 }
 
+// Returns the second decision of a query whose first round has found what the
+// rule expected, in a collection of `row_count` rows that may lack some.
+ProbeDecision DecideSecondRound(uint64_t row_count, bool has_removed_neighbors,
+                                bool assumes_audits = false) {
+  TestLists lists;
+  lists.statistics.row_count = row_count;
+  const ProbeGoal goal{
+      .k = 50,
+      .may_lack_rows = true,
+      .permitted_miss = 0.05,
+      .levels = {.trial_level = 8, .assumes_audits = assumes_audits}};
+  ProbeProgress progress = MakeProgress(0, lists.Rank(kListCount).distances[2]);
+  progress.MarkScanned(lists.Decide(goal).ranks);
+  progress.has_removed_neighbors = has_removed_neighbors;
+  progress.has_intact_neighbors = !has_removed_neighbors;
+  return lists.Decide(goal, progress);
+}
+
+TEST(ProbeRuleTest, RemovedNeighborsWidenAnUnauditedQueryOfALargeCollection) {
+  const ProbeDecision decision =
+      DecideSecondRound(1'000'000, /*has_removed_neighbors=*/true);
+  EXPECT_EQ(decision.action, Action::kScan);
+  EXPECT_TRUE(decision.distrusts_cutoff);
+  EXPECT_TRUE(decision.distrusts_narrow_margins);
+
+  const ProbeDecision finish;
+  EXPECT_EQ(DecideSecondRound(1'000'000, /*has_removed_neighbors=*/false),
+            finish);
+  EXPECT_EQ(DecideSecondRound(999'999, /*has_removed_neighbors=*/true), finish);
+  EXPECT_EQ(DecideSecondRound(1'000'000, /*has_removed_neighbors=*/true,
+                              /*assumes_audits=*/true),
+            finish);
+}
+
 TEST(ProbeRuleTest, CentralQueryScansTheNearestLists) {
   const std::vector<uint32_t> ranks =
       TestLists()

@@ -58,6 +58,8 @@ ProbeDecision AdaptiveProbing::ApplyRule(const ModelRankings& rankings,
           (matches.candidates.size() < sample_size
                ? kNoMaxKey
                : matches.candidates[sample_size - 1].key);
+  progress_.has_removed_neighbors =
+      setup_->reads_removed_keys && !progress_.has_intact_neighbors;
   return DecideProbes(rankings.rankings, setup_->statistics, setup_->goal,
                       progress_);
 }

@@ -56,7 +56,11 @@ void QueryPlan::ApplyRule() {
       step_ = SearchStep::kMergeTail;
       return;
     case ProbeDecision::Action::kScan:
-      return BeginRuleRound(decision.ranks, decision.distrusts_cutoff);
+      BeginRuleRound(decision.ranks, decision.distrusts_cutoff);
+      if (decision.distrusts_narrow_margins) {
+        margins_ = SelectWiderMargins(margins_, ScanMargins{});
+      }
+      return;
     case ProbeDecision::Action::kScanAllExactly:
       is_exact_ = true;
       return BeginUnrankedRound();
