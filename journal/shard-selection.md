@@ -47,7 +47,7 @@ The shares are relative to the ranked lists, or a diffuse estimate would repay n
 The threshold is inversely proportional to the level's limit. With its square, each level lowered the miss by 21%, and a calibration wasted half of that on average.
 
 The calibration stores the shard count. Without it, levels of one rule would be used by the other after a retraining or a first shuffle, and shards that are split for new workers would fall below the threshold.
-Filtered searches, two models and stored calibrations keep the limit and the dropping.
+Filtered searches, two models and stored calibrations keep their former rules.
 
 On 400 workers with 300M rows, the calibration chose a list margin of 1.2, a cutoff increase of 0.06 and level 11, still with the smaller reserve below. A query scanned 141 lists on 19 to 21 workers, for a recall of 0.961.
 Before, it scanned 113 on 22, for 0.967. Workers per query also rise with the load, since slow holders are avoided.
@@ -80,6 +80,9 @@ rows. So the reserve also covers a bias, which adds linearly.
 
 ## Filters
 
-Filtered searches had no limit of lists, although their levels were fitted with it. On 300M rows, a filter that matched every row scanned 11,145 lists. They now have twice the limit of the rows that their hits span, up to
-the 10,000 that a calibration measures. For that filter at level 8, this computes to 271 lists, or 1,086 while it counts as unusual and is not audited.
+Filtered searches had no limit of lists, although their levels were fitted with it. On 300M rows, a filter that matched every row scanned 11,145 lists. We gave them twice the limit of the rows that their hits span, up to
+the 10,000 that a calibration measures. For that filter at level 8, this computed to 271 lists, or 1,086 while it counts as unusual and is not audited.
 With the limit forced on for 1M rows in 4,096 lists, 60 queries had a recall of 0.999 under that filter, and 0.994 and 0.974 under filters that exclude their nearest 200 and 2,000 rows.
+
+On 300M rows, 24 stored rows then scanned about 1,000 lists on 155 workers. Against `nprobe` 4,000, the same three filters had a recall of 0.983, 0.980 and **0.927**.
+The last is below the target, and no calibration measures such a filter, so the limit was removed. Commit `01f18238` has it.

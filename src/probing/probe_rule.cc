@@ -82,9 +82,6 @@ constexpr double kNearCopyKeyShare = 0.25;
 // For a top-50 search, if the collection HasListLimit.
 constexpr float kListLimitOfLevel0 = 24;
 constexpr double kDepthPerLimitedList = 1.5;
-// A filter's matches may be rarest in the nearest lists, so that its hits span
-// more rows than its selectivity suggests.
-constexpr double kFilteredLimitFactor = 2;
 // Unlike the accepted estimate, the limit does not follow a raised target by
 // itself. It gets these further levels until the next calibration.
 constexpr float kLimitLevelsPerTargetHalving = 2;
@@ -100,15 +97,11 @@ constexpr EffortLevel kMinShardSelectionLevel = kTrialLevels[1] + 1;
 // The ranking is deepened if the selection has more than this share of it.
 constexpr double kMaxSelectedDepthShare = 0.8;
 
-// Returns the typical lists of a search for the nearest `row_count` rows,
-// relative to those of a top-50 search. They grow with about the fourth root.
-double GetProbeFactor(double row_count) {
-  return std::sqrt(std::sqrt(row_count / kTypicalK));
-}
-
-// The same for the first round of `goal`.
+// Returns the typical lists of `goal` relative to those of a top-50 search.
+// They grow with about the fourth root of k.
 double GetProbeFactor(const ProbeGoal& goal) {
-  return GetProbeFactor(goal.k * (goal.has_filter ? kFilteredKFactor : 1));
+  return std::sqrt(std::sqrt(goal.k * (goal.has_filter ? kFilteredKFactor : 1) /
+                             double{kTypicalK}));
 }
 
 // Returns the part of the allowed share that an estimate for `list_count` lists
@@ -259,22 +252,15 @@ class ProbeRule {
   // Returns the scanned lists at which the estimate counts as satisfied. A
   // level that was calibrated without a limit keeps none as the lists grow.
   size_t GetListLimit(EffortLevel level) const {
-    const double spanned_row_count = CountSpannedRows();
-    // No calibration has measured the limit of a greater k.
-    if ((goal_.has_filter && spanned_row_count > kBucketKs.back()) ||
-        IsCentral() || !HasListLimit(goal_.calibrated_row_count, list_count_)) {
+    if (goal_.has_filter || IsCentral() ||
+        !HasListLimit(goal_.calibrated_row_count, list_count_)) {
       return SIZE_MAX;
     }
     const float limit_level =
         static_cast<float>(level) +
         (kLimitLevelsPerTargetHalving * goal_.levels.target_halving_count);
-    const double probe_factor =
-        goal_.has_filter
-            ? kFilteredLimitFactor * std::max(GetProbeFactor(goal_),
-                                              GetProbeFactor(spanned_row_count))
-            : GetProbeFactor(goal_);
     return static_cast<size_t>(
-        kListLimitOfLevel0 * probe_factor *
+        kListLimitOfLevel0 * GetProbeFactor(goal_) *
         ComputePowerOfTwo(limit_level / kLevelsPerHalving));
   }
 

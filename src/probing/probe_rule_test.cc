@@ -205,27 +205,6 @@ TEST(ProbeRuleTest, FurtherRoundInLimitedListsDistrustsTheCutoffAfterDeletes) {
   EXPECT_FALSE(distrusts_cutoff());
 }
 
-TEST(ProbeRuleTest, LimitOfAFilteredSearchGrowsWithTheRowsThatItsHitsSpan) {
-  const TestLists lists = MakeLimitedLists();
-  const size_t depth = lists.statistics.list_count;
-  ProbeGoal goal = MakeGoal(50, 0, 0.001);
-  goal.calibrated_row_count = lists.statistics.row_count;
-  goal.has_filter = true;
-  // Twice the 24 lists of level 0, for a fourfold k.
-  constexpr size_t kFirstCount = 67;
-  EXPECT_EQ(lists.Decide(goal, {}, depth).ranks.size(), kFirstCount);
-
-  const double last_key = lists.Rank(depth).distances[1000];
-  const auto count_lists = [&](uint64_t rows_per_match) {
-    const ProbeProgress progress = MakeProgress(
-        kFirstCount, last_key, kFirstCount * 5000 / rows_per_match);
-    return kFirstCount + lists.Decide(goal, progress, depth).ranks.size();
-  };
-  EXPECT_EQ(count_lists(1), kFirstCount);
-  EXPECT_NEAR(count_lists(81), 3 * 48, 2);
-  EXPECT_GT(count_lists(220), 500);
-}
-
 TEST(ProbeRuleTest, SelectsTheShardsThatYieldTheMostHitsIfCalibratedSo) {
   constexpr size_t kDepth = 1024;
   constexpr ListId kListsPerShard = 8;
