@@ -178,6 +178,7 @@ Each entry records one design decision or one bug: the problem, the options with
 ## Measurements
 
 - [What the fixes of 0.5.0 cost the main job](cost-of-fixes-0.5.0.md): three alternating runs against 0.4.0.
+- [Speed on 400 workers](speed-on-400-workers.md): the searches of release 0.5.0, each change's gain, and what stands in the way.
 - [Where the time goes on 400 workers](time-on-400-workers.md): the load and the searches of release 0.4.0, against their limits.
 - [400 workers](400-workers.md): rehearsals and runs at the full fan-out.
 - [Throughput on 40 machines](cluster-throughput.md): reaching 100,000 queries/s with release 0.1.0.
