@@ -258,3 +258,15 @@ checks that fail. It is not part of `scripts/test`. With `SIVF_CHECKS="log clust
 | `undo-writes-in-import` | – | caught |
 
 The log simulations also catch `skip-revocation`. A dash marks code that they do not contain. The [fault suite](#late-responses) catches one more, `respond-late`.
+
+## Promises that the manual had dropped
+
+Shortening the manual for release 0.4.0 removed or weakened promises whose tests still passed. A model-run comparison of the releases' manuals found them, and twelve contradictions. The manual states them again. Besides the tests above:
+
+| Promise | Checked by |
+|---|---|
+| A node starts on a full disk. | `NodeStartsAndServesReadsWhileAllDisksAreFull` |
+| A backup survives a rolling restart, and a failed one leaves no file. | `test_backup_takes_a_new_snapshot_only_if_a_restart_loses_the_first`, `test_backup_fails_and_leaves_no_file_when_a_segment_loses_all_holders` |
+| A restore reproduces exact searches. | `test_restored_collection_has_the_same_rows_settings_and_model` |
+| Clients verify host names. | `ClientVerifiesHostNameAndIpAddress`; the Python client uses `ssl.create_default_context` |
+| No call takes a server path, and a large body without a key is refused. | `test_no_name_in_a_request_becomes_a_server_path`, `test_large_body_without_a_key_is_refused_before_it_is_sent` |
