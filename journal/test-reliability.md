@@ -35,8 +35,9 @@ known difference from the passing run, and the stages now run one after another.
 ## With the new index
 
 - The balancer of workers moved a segment while `test_compatibility.py` compared its holders. That move is intended, so the test now counts them.
+  A later run compared them during the move, when the segment had three. Each description must now have the same segments and at least the expected holders, and the counts must return to the expected ones.
 - Elsewhere the balancer needs two collections and a difference of 1 MiB. In our runs it moved a segment only in `test_large_models.py`, which compares no holders.
-- An import now creates shards, so `test_moves_no_data_after_short_pause_or_restart` has them in both of its cases. No black-box test checks that for a collection without shards.
+- An import creates shards, so the case of `test_moves_no_data_after_short_pause_or_restart` without them uses the layout `row_range`.
 
 ### A fault without a seed round
 

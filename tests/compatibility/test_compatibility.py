@@ -4,6 +4,7 @@ A failure means that users of that version could not upgrade. Fix the code, neve
 """
 
 import json
+import operator
 import shutil
 import subprocess
 from pathlib import Path
@@ -101,11 +102,26 @@ def test_fixture_has_every_kind_of_file(version, fixture_directory):
     assert any(segment["list_begin"] >= 8 for segment in description["segments"])
 
 
-def count_holders(description: dict) -> list[dict]:
-    """Returns the segments with the number of their holders, which rebalancing may replace."""
-    return [
-        segment | {"node_ids": len(set(segment["node_ids"]))} for segment in description["segments"]
-    ]
+def count_holders(description: dict) -> list[int]:
+    return [len(set(segment["node_ids"])) for segment in description["segments"]]
+
+
+def omit_holders(description: dict) -> list[dict]:
+    return [segment | {"node_ids": None} for segment in description["segments"]]
+
+
+def assert_segments_equal(collection: Collection, expected: dict) -> None:
+    """Allows for rebalancing, which adds a segment's new holder before it removes the old one."""
+    expected_counts = count_holders(expected)
+
+    def has_expected_holder_counts() -> bool:
+        description = collection.describe()
+        assert omit_holders(description) == omit_holders(expected), collection.path
+        counts = count_holders(description)
+        assert all(map(operator.ge, counts, expected_counts)), (collection.path, counts)
+        return counts == expected_counts
+
+    wait_until(has_expected_holder_counts, f"{collection.path} has {expected_counts} holders")
 
 
 def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_directory, start_cluster):
@@ -122,7 +138,7 @@ def test_data_directory_opens_with_every_row_and_accepts_writes(fixture_director
             description = collection.describe()
             for field in expected["description"].keys() - CHANGING_FIELDS - {"segments"}:
                 assert description[field] == expected["description"][field], (name, field)
-            assert count_holders(description) == count_holders(expected["description"]), name
+            assert_segments_equal(collection, expected["description"])
             results = collection.search_batch(
                 expected["queries"], k=10, nprobe=2, precision="exact"
             )

@@ -105,13 +105,13 @@ class Recorder:
         # The latest call of each operation that each node answered with the given status.
         self._last_calls: dict[tuple[str, int, int], Call] = {}
 
-    def create_collection(self) -> None:
+    def create_collection(self, **settings: object) -> None:
         """Creates the collection, which must not exist, and imports all groups."""
         with self._create_client() as client:
             path = client.collection_path
             self._retry_until_success(
                 lambda: client.send_request(
-                    "create", 0, COLLECTION_SETTINGS, method="PUT", path=path
+                    "create", 0, COLLECTION_SETTINGS | settings, method="PUT", path=path
                 )
             )
             call = self._import_groups(client, self._random, list(range(GROUP_COUNT)), False)

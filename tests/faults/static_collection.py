@@ -17,9 +17,10 @@ from support.cluster import Cluster
 STATIC_COLLECTION = "static"
 
 
-def create_static_collection(cluster: Cluster) -> None:
+def create_static_collection(cluster: Cluster, **settings: object) -> None:
     with contextlib.closing(RecordWriter(Path(os.devnull))) as writer:
-        Recorder(list_endpoints(cluster), writer, 1, STATIC_COLLECTION).create_collection()
+        recorder = Recorder(list_endpoints(cluster), writer, 1, STATIC_COLLECTION)
+        recorder.create_collection(**settings)
     collection = cluster.get_collection(STATIC_COLLECTION)
     collection.client.call("PATCH", collection.path, {"auto_compaction": False})
 

@@ -59,11 +59,11 @@ def test_rebuilds_segments_and_log_replica_of_lost_nodes(start_cluster):
             assert search_all_rows(cluster, node_id) == expected_hits
 
 
-@pytest.mark.parametrize("has_auto_compaction", [False, True])
-def test_moves_no_data_after_short_pause_or_restart(start_cluster, has_auto_compaction):
+@pytest.mark.parametrize("has_shards", [False, True])
+def test_moves_no_data_after_short_pause_or_restart(start_cluster, has_shards):
     cluster = start_cluster(node_count=5)
-    create_static_collection(cluster)
-    if has_auto_compaction:
+    create_static_collection(cluster, layout="list_range" if has_shards else "row_range")
+    if has_shards:
         # After this compaction the collection is static with the default background work too.
         collection = cluster.get_collection(STATIC_COLLECTION)
         collection.post("compact", full=True)
