@@ -59,7 +59,17 @@ three tests of a whole run failed there, at a load average near 200 on 32 cores.
 |---|---|
 | As before | Seven jobs |
 | Accept the kinds in any order | Four jobs; 86 s were measured |
-| **Request the five distinct jobs next, in the order of the waits** | Two jobs after the running one |
+| Request the five distinct jobs next, in the order of the waits | Two jobs after the running one |
+| **That, with one timeout for each job, and limits on the jobs' number and work** | One job |
+
+The third option failed two whole runs on a host that stole up to 15% of the CPU time. We suspected the changes of the search path. But side by side on two cores each, under TSan, the five jobs took 99 s before those
+and 98 s after them, and 81 s on four cores. Background threads ran for 1 of 15 s, so their priority was no cause either. A calibration of these 10,000 rows is 4,400 searches in turns: 1.2 s without a sanitizer.
+
+So that timeout measured the host and the sanitizer. The replacement checks its three parts separately:
+
+- A stall: each job must end within 120 s of the previous one.
+- Failures: each kind must succeed within 15 jobs. Before, a release build could fail dozens of times within a timeout.
+- Slower maintenance: `test_job_work.py` permits 1.5 times the searches and read rows of an import and a training. Before, a job under TSan had to become two to three times slower.
 
 ### An etcd member that exited
 

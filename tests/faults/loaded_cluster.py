@@ -7,12 +7,15 @@ from collections.abc import Iterator
 from availability import MAX_OUTAGE_S
 from checker import check_record
 from record import Fault, RecordWriter, read_record
-from recorder import Recorder
+from recorder import JOB_CYCLE, Recorder
 
 from support.cluster import Cluster
 from support.waiting import wait_until
 
 COLLECTION = "faults"
+REQUESTED_JOBS = ("import", "compact", "import_with_centroids", "full_compact", "train")
+# The running job, the requested ones and one cycle, and a racing import for each of the three.
+MAX_JOB_COUNT = 1 + len(REQUESTED_JOBS) + len(JOB_CYCLE) + 3
 
 
 def list_endpoints(cluster: Cluster) -> list[str]:
@@ -107,16 +110,21 @@ class LoadedCluster:
             wait_until(client.is_ready, f"n{index} is ready")
 
     def _wait_for_each_job(self) -> None:
-        """Requires that maintenance still works after the faults."""
-        start = time.monotonic()
-        # In this order no timeout spans more than two of them. JOB_CYCLE could put all before one.
-        self.recorder.request_jobs(
-            "import", "compact", "import_with_centroids", "full_compact", "train"
-        )
-        for job in ("import", "compact", "full_compact", "train"):
-            wait_until(
-                lambda name=job: self.recorder.list_responding_nodes(name, start), f"a new {job}"
-            )
+        """Requires that maintenance still works after the faults.
+
+        The timeout detects a stalled job. test_job_work.py bounds the cost of a job.
+        """
+        start, jobs = time.monotonic(), self.recorder.finished_jobs
+        first_index = len(jobs)
+        self.recorder.request_jobs(*REQUESTED_JOBS)
+        missing_operations = {"import", "compact", "full_compact", "train"}
+        for index in range(first_index, first_index + MAX_JOB_COUNT):
+            wait_until(lambda i=index: len(jobs) > i, f"a job ends after {jobs[index - 1 : index]}")
+            if jobs[index].start > start and jobs[index].status == 200:
+                missing_operations.discard(jobs[index].operation)
+            if not missing_operations:
+                break
+        assert not missing_operations, jobs[first_index:]
         print(f"each kind of job succeeded within {time.monotonic() - start:.1f} s")
 
     def _list_remaining_indexes(self) -> list[int]:

@@ -100,6 +100,7 @@ class Recorder:
         self._futures = []
         self._replayable_writes: deque[tuple[Call, dict]] = deque(maxlen=1000)
         self._requested_jobs: deque[str] = deque()
+        self.finished_jobs: list[Call] = []
         self._last_write = (0, [0])
         self._search = (0.0, {})
         # The latest call of each operation that each node answered with the given status.
@@ -381,7 +382,7 @@ class Recorder:
             status = {"succeeded": 200, "failed": 400}.get(job["state"], NO_RESPONSE)
         call = Call(operation, 0, start, time.monotonic(), status, request or {}, job, write_id)
         self._writer.append_event(call)
-        self._remember_call(call)
+        self.finished_jobs.append(call)
         return call
 
 
