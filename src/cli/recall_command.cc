@@ -15,7 +15,10 @@ namespace {
 
 namespace json = boost::json;
 
+// A measurement's duration grows with the collection.
 constexpr Duration kCallTimeout = kMaxSearchTimeout + 5s;
+constexpr CallOptions kCallOptions = {.probe_interval = 30s,
+                                      .waits_while_live = true};
 
 struct RecallArguments {
   ClientOptions client;
@@ -60,7 +63,7 @@ absl::Status RunRecall(const RecallArguments& arguments) {
       const json::value result,
       CallCluster(arguments.client.endpoints,
                   {"POST", path + "/recall", json::serialize(body)},
-                  kCallTimeout));
+                  kCallTimeout, kCallOptions));
   if (arguments.client.prints_json) {
     absl::PrintF("%s\n", json::serialize(result));
     return absl::OkStatus();

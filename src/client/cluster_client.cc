@@ -25,6 +25,8 @@ constexpr Duration kMinAttemptDuration = 50ms;
 // Bounds the retries of an upload that always fails after making progress.
 constexpr size_t kMaxDeadlineExtensionCount = 8;
 
+constexpr Duration kMaxResponseTime = 24h;  // See `waits_while_live`.
+
 // A wrong endpoint fails quickly; waiting for a job outlasts a failover.
 constexpr Duration kReachabilityTimeout = 10s;
 constexpr Duration kNextEndpointDelay = 250ms;
@@ -78,12 +80,14 @@ Task<absl::StatusOr<HttpResponse>> ClusterClient::SendAttempt(
     CallOptions options) {
   HttpClient& client = *clients_[index];
   const MonotonicTime start_time = loop_.GetTime();
+  if (options.waits_while_live) deadline = start_time + kMaxResponseTime;
   if (options.attempt_timeout.has_value()) {
     deadline = std::min(deadline, start_time + *options.attempt_timeout);
   }
   const Promise<absl::StatusOr<HttpResponse>> promise =
       StartTask(loop_, client.Send(std::move(request), deadline));
-  if (!options.attempt_timeout.has_value() && clients_.size() > 1) {
+  if (!options.attempt_timeout.has_value() &&
+      (clients_.size() > 1 || options.waits_while_live)) {
     Spawn(loop_, ProbeEndpoint(loop_, &client, options.probe_interval, promise),
           [promise](const absl::Status& status) {
             if (!status.ok()) promise.Resolve(status);
@@ -201,13 +205,14 @@ Task<absl::Status> ClusterClient::WaitForJob(
 }
 
 absl::StatusOr<boost::json::value> CallCluster(
-    const ClusterEndpoints& endpoints, HttpRequest request, Duration timeout) {
+    const ClusterEndpoints& endpoints, HttpRequest request, Duration timeout,
+    CallOptions options) {
   AsioEventLoop loop;
   SIVF_ASSIGN_OR_RETURN(const auto client,
                         ClusterClient::Create(loop, endpoints));
   SIVF_RETURN_IF_ERROR(loop.RunTask(client->SelectEndpoint()));
   return loop.RunTask(
-      client->Call(std::move(request), loop.GetTime() + timeout));
+      client->Call(std::move(request), loop.GetTime() + timeout, options));
 }
 
 absl::StatusOr<std::vector<std::unique_ptr<HttpClient>>> CreateHttpClients(

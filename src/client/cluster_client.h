@@ -26,6 +26,9 @@ struct CallOptions {
   // Without `attempt_timeout`, probes a waiting endpoint at this interval, and
   // moves on if the probe has no answer within it.
   Duration probe_interval = std::chrono::seconds(5);
+  // Waits for a response beyond the deadline, as long as the endpoint answers
+  // those probes. The deadline then limits only the retries.
+  bool waits_while_live = false;
   // The time until the last progress of the request's body counts neither
   // towards `attempt_timeout` nor, for the first attempts, the deadline.
   bool excludes_upload_time = false;
@@ -84,7 +87,8 @@ class ClusterClient {
 // Blocks for one ClusterClient::Call, after one of `endpoints` has proved to be
 // reachable within seconds.
 absl::StatusOr<boost::json::value> CallCluster(
-    const ClusterEndpoints& endpoints, HttpRequest request, Duration timeout);
+    const ClusterEndpoints& endpoints, HttpRequest request, Duration timeout,
+    CallOptions options = {});
 
 // Returns one client per URL. Returns InvalidArgument if there is no URL, or if
 // one does not have the form "http[s]://host:port".

@@ -145,6 +145,33 @@ TEST_F(ClusterClientTest, LeavesASilentEndpointWithoutAnAttemptTimeout) {
                                               {.probe_interval = 200ms})));
 }
 
+Service::Result<std::vector<std::string>> ListAfterDelay(EventLoop& loop,
+                                                         Duration delay) {
+  co_await SleepFor(loop, delay);
+  co_return std::vector<std::string>();
+}
+
+TEST_F(ClusterClientTest, WaitsBeyondTheDeadlineForALiveEndpoint) {
+  EXPECT_CALL(first_.GetService(), ListCollections).WillOnce([&] {
+    return ListAfterDelay(first_.GetLoop(), 300ms);
+  });
+  EXPECT_OK(ListCollections(
+      100ms, {.probe_interval = 1min, .waits_while_live = true}));
+}
+
+TEST_F(ClusterClientTest, StopsWaitingForItsOnlyEndpointIfThatIsSilent) {
+  ASSERT_OK_AND_ASSIGN(const TcpAcceptor silent,
+                       ListenTcp(loop_.GetIoContext(), {"127.0.0.1", 0}));
+  const std::string url =
+      absl::StrFormat("http://127.0.0.1:%d", silent.local_endpoint().port());
+  ASSERT_OK_AND_ASSIGN(const auto client,
+                       ClusterClient::Create(loop_, {.urls = {url}}));
+  const auto response = loop_.RunTask(
+      client->CallForText({"GET", "/v1/collections"}, loop_.GetTime() + 100ms,
+                          {.probe_interval = 100ms, .waits_while_live = true}));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(response.status()));
+}
+
 TEST_F(ClusterClientTest, KeepsARefusalWhenALaterAttemptTimesOut) {
   EXPECT_CALL(first_.GetService(), ListCollections)
       .WillOnce(Yield(absl::UnavailableError("no leader")));

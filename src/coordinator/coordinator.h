@@ -16,6 +16,7 @@
 #include "coordinator/admission/tail_budget.h"
 #include "coordinator/admission/tail_pass_queue.h"
 #include "coordinator/fanout/fanout_driver.h"
+#include "coordinator/recall/measurement_steps.h"
 #include "coordinator/recall/recall_sampler.h"
 #include "coordinator/search/search_batcher.h"
 #include "coordinator/selection/selecting_searcher.h"
@@ -52,6 +53,8 @@ struct CoordinatorOptions {
   uint64_t max_upsert_bytes = uint64_t{160} << 20;
   // The limit of the TailBudget.
   uint64_t max_tail_bytes = uint64_t{2} << 30;
+  // Simulations lower it, so that few rows suffice for many steps.
+  Duration recall_step_work = kMeasurementStepWork;
   // A further condition of readiness; see LocalEtcdMonitor.
   std::function<absl::Status()> check_local_etcd = absl::OkStatus;
   // Unless empty, a further condition of CheckRestartSafety.
@@ -367,6 +370,7 @@ class Coordinator final : public Service {
   RecallSampler recall_sampler_;
   SelectingSearcher selecting_searcher_{
       search_context_, batcher_, recall_sampler_, tail_passes_, get_budget_};
+  const Duration recall_step_work_;
   bool is_measuring_recall_ = false;
   bool is_checking_cluster_ = false;
   uint64_t cluster_check_count_ = 0;  // The finished calls of CheckCluster.

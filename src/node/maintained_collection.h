@@ -29,6 +29,7 @@ class MaintainedCollection {
     bool auto_compaction = false;
     uint64_t min_tail_part_bytes = CoordinatorOptions().min_tail_part_bytes;
     uint64_t max_extra_list_count = CoordinatorOptions().max_extra_list_count;
+    Duration recall_step_work = CoordinatorOptions().recall_step_work;
     ControllerOptions controller;
     SimulatedNodes::ZoneFunction get_zone;
     LogOptions log;
@@ -42,7 +43,8 @@ class MaintainedCollection {
              .coordinator = {.queries_per_repetition = 16,
                              .min_tail_part_bytes = options.min_tail_part_bytes,
                              .max_extra_list_count =
-                                 options.max_extra_list_count},
+                                 options.max_extra_list_count,
+                             .recall_step_work = options.recall_step_work},
              .worker = options.worker,
              .controller = options.controller},
             options.get_zone),

@@ -174,7 +174,8 @@ Coordinator::Coordinator(const NodeContext& context,
                       StepDispatcher(options.runs_steps_inline)},
       batcher_(search_context_, options.max_batch_delay,
                options.target_latency),
-      recall_sampler_(context, search_context_) {
+      recall_sampler_(context, search_context_),
+      recall_step_work_(options.recall_step_work) {
   Spawn(context.loop, MonitorDiskSpace());
   ServeCopyChecks();
 }

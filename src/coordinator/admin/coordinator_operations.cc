@@ -15,6 +15,7 @@ namespace sivf {
 namespace {
 
 constexpr Duration kDiskPollInterval = 1s;
+constexpr int kMinMeasurementAttemptCount = 3;
 
 // Gives up the catalog's absent voters after `recoveries`.
 Task<absl::Status> RecoverCatalog(
@@ -36,6 +37,30 @@ Task<absl::Status> RecoverCatalog(
   // The absent majority may be serving. A refusal would hide a loss's report.
   co_return has_report ? absl::OkStatus()
                        : absl::InvalidArgumentError(status.message());
+}
+
+// Like ReadFreshSnapshot, but the scope has no deadline, since `measure` has a
+// timeout for each of its steps.
+template <typename Measure>
+std::invoke_result_t<Measure, const ReadScope&> MeasureFreshSnapshot(
+    EventLoop& loop, FanoutDriver& fanout, Collection& collection,
+    ReadKind kind, Measure measure) {
+  const MonotonicTime start_time = loop.GetTime();
+  for (int attempt_count = 1;; ++attempt_count) {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const Snapshot snapshot,
+        co_await PinFreshSnapshot(fanout, collection,
+                                  loop.GetTime() + kMaxSearchTimeout, kind));
+    const ReadScope scope = fanout.CreateScope(snapshot, MonotonicTime::max());
+    auto result = co_await measure(scope);
+    if (!absl::IsOutOfRange(result.status())) co_return result;
+    if (attempt_count >= kMinMeasurementAttemptCount &&
+        loop.GetTime() >= start_time + kMaxSearchTimeout) {
+      co_return absl::UnavailableError(absl::StrFormat(
+          "the workers discarded the snapshots of %d attempts: %s",
+          attempt_count, GetMessage(result.status())));
+    }
+  }
 }
 
 }  // namespace
@@ -69,11 +94,12 @@ Service::Result<RecallResult> Coordinator::MeasureRecall(
   is_measuring_recall_ = true;
   auto result = co_await CallWithCollection(
       name, deadline, [&](const CollectionPointer& collection) {
-        return ReadFreshSnapshot(
-            fanout_, *collection, deadline, [&](const ReadScope& scope) {
+        return MeasureFreshSnapshot(
+            context_.loop, fanout_, *collection, ReadKind::kClientRows,
+            [&](const ReadScope& scope) {
               view = directory_.GetView();
               return MeasureSnapshotRecall(context_, *view, search_context_,
-                                           scope, request);
+                                           scope, request, recall_step_work_);
             });
       });
   is_measuring_recall_ = false;
@@ -82,12 +108,11 @@ Service::Result<RecallResult> Coordinator::MeasureRecall(
 
 Service::Result<CalibrationTrials> Coordinator::MeasureCalibrationTrials(
     std::shared_ptr<Collection> collection, CalibrationBatch batch) {
-  co_return co_await ReadFreshSnapshot(
-      fanout_, *collection, context_.loop.GetTime() + kMaxSearchTimeout,
+  co_return co_await MeasureFreshSnapshot(
+      context_.loop, fanout_, *collection, ReadKind::kMetadata,
       [&](const ReadScope& scope) {
         return RunCalibrationTrials(search_context_, scope, batch);
-      },
-      ReadKind::kMetadata);
+      });
 }
 
 Task<> Coordinator::MonitorDiskSpace() {

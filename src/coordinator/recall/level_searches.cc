@@ -180,20 +180,67 @@ TrialSearcher::Results<SearchResult> TrialSearcher::Search(
 
 TrialSearcher::Results<SearchResult> TrialSearcher::SearchInputs(
     std::vector<QueryInput*> inputs, SearchOptions options) {
+  return SearchInSteps(scope_, std::move(inputs), std::move(options));
+}
+
+TrialSearcher::Results<SearchResult> TrialSearcher::SearchInSteps(
+    ReadScope scope, std::vector<QueryInput*> inputs, SearchOptions options) {
   for (const QueryInput* input : inputs) {
     options.max_held_out_count = std::max<size_t>(options.max_held_out_count,
                                                   input->held_out_ids.size());
   }
-  SIVF_CO_ASSIGN_OR_RETURN(std::vector<QueryOutcome> outcomes,
-                           co_await SearchSnapshotInPlace(
-                               context_, scope_, std::move(inputs), options));
+  const SegmentLayout& layout = *scope.layout;
+  const uint32_t dimension = scope.snapshot.manifest->settings().dimension();
+  // MakeExactReference bounds the work of fewer lists.
+  const size_t step_query_count = GetStepQueryCount(
+      layout, dimension,
+      options.is_exact && options.probe_count >= layout.GetMaxListCount(),
+      step_work_);
   std::vector<SearchResult> results;
-  for (QueryOutcome& outcome : outcomes) {
-    SIVF_CO_RETURN_IF_ERROR(outcome.status());
-    work_ += EstimateUnreportedWork(
-        options, outcome->stats, *scope_.layout,
-        scope_.snapshot.manifest->settings().dimension());
-    results.push_back(*std::move(outcome));
+  while (results.size() < inputs.size()) {
+    const auto begin = inputs.begin() + std::ssize(results);
+    std::vector<QueryInput*> step_inputs(
+        begin,
+        begin + std::min(step_query_count, inputs.size() - results.size()));
+    scope.deadline =
+        std::min(scope_.deadline, context_.loop.GetTime() + kMaxSearchTimeout);
+    SIVF_CO_ASSIGN_OR_RETURN(
+        std::vector<QueryOutcome> outcomes,
+        co_await SearchSnapshotInPlace(context_, scope, std::move(step_inputs),
+                                       options));
+    for (QueryOutcome& outcome : outcomes) {
+      SIVF_CO_RETURN_IF_ERROR(outcome.status());
+      work_ +=
+          EstimateUnreportedWork(options, outcome->stats, layout, dimension);
+      results.push_back(*std::move(outcome));
+    }
+  }
+  co_return results;
+}
+
+TrialSearcher::Results<SearchResult> TrialSearcher::SearchAllRows(
+    std::vector<QueryInput> inputs, uint32_t k) {
+  const SearchOptions options{
+      .k = k, .probe_count = kMaxListCount, .is_exact = true};
+  const auto slices = co_await RunOn(context_.loop, context_.executor, [&] {
+    return SplitSegments(*scope_.snapshot.manifest, inputs.size(), step_work_);
+  });
+  if (slices.size() <= 1) co_return co_await Search(std::move(inputs), options);
+  std::vector<SearchResult> results(inputs.size());
+  ReadScope scope = scope_;
+  for (const auto& slice : slices) {
+    scope.layout = std::make_shared<SegmentLayout>(slice);
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const std::vector<SearchResult> slice_results,
+        co_await SearchInSteps(scope, GetInputPointers(inputs), options));
+    scope.snapshot.tail = {};
+    co_await RunOn(context_.loop, context_.executor, [&] {
+      for (size_t i = 0; i < results.size(); ++i) {
+        std::vector<Hit>& hits = results[i].hits;
+        hits = MergeHits(hits, slice_results[i].hits);
+        hits.resize(std::min<size_t>(hits.size(), k));
+      }
+    });
   }
   co_return results;
 }

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "coordinator/recall/measurement_steps.h"
 #include "coordinator/search/query_input.h"
 #include "coordinator/search/search_context.h"
 #include "probing/calibration.h"
@@ -16,15 +17,17 @@
 
 namespace sivf {
 
-// Runs searches on one snapshot. Use it on the event loop.
+// Runs searches on one snapshot, in steps of about `step_work` per worker. Each
+// step has a timeout of kMaxSearchTimeout. Use it on the event loop.
 class TrialSearcher {
  public:
   template <typename T>
   using Results = Task<absl::StatusOr<std::vector<T>>>;
 
-  // Retains both arguments.
-  TrialSearcher(const SearchContext& context, const ReadScope& scope)
-      : context_(context), scope_(scope) {}
+  // Retains `context` and `scope`.
+  TrialSearcher(const SearchContext& context, const ReadScope& scope,
+                Duration step_work = kMeasurementStepWork)
+      : context_(context), scope_(scope), step_work_(step_work) {}
 
   // Yields the results of all queries, or the first refusal.
   Results<SearchResult> Search(std::vector<QueryInput> inputs,
@@ -33,6 +36,10 @@ class TrialSearcher {
   // Like Search, but leaves each ranking in its input for the next search.
   Results<SearchResult> SearchInputs(std::vector<QueryInput*> inputs,
                                      SearchOptions options);
+
+  // Yields the top `k` of all rows by brute force, without statistics.
+  Results<SearchResult> SearchAllRows(std::vector<QueryInput> inputs,
+                                      uint32_t k);
 
   struct ReferenceEffort {
     uint32_t probe_count = 0;  // About that of default searches; 0 if unknown.
@@ -77,6 +84,11 @@ class TrialSearcher {
   Duration TakeUnreportedWork() { return std::exchange(work_, {}); }
 
  private:
+  // Like SearchInputs, on the segments of `scope`.
+  Results<SearchResult> SearchInSteps(ReadScope scope,
+                                      std::vector<QueryInput*> inputs,
+                                      SearchOptions options);
+
   // Searches for the `inputs` with `indexes`.
   Results<TrialOutcome> TryLevel(std::span<QueryInput> inputs,
                                  std::span<const std::vector<Hit>> neighbors,
@@ -90,6 +102,7 @@ class TrialSearcher {
 
   const SearchContext& context_;
   const ReadScope& scope_;
+  const Duration step_work_;
   Duration work_{};
   double reference_miss_ = 0;
 };

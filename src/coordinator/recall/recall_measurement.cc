@@ -147,18 +147,20 @@ Task<absl::StatusOr<RowBatch>> SampleStoredRows(const NodeContext& node,
 Task<absl::StatusOr<RecallResult>> MeasureSnapshotRecall(
     const NodeContext& node, const ClusterView& view,
     const SearchContext& context, const ReadScope& scope,
-    const RecallRequest& request) {
+    const RecallRequest& request, Duration step_work) {
   const proto::CollectionSettings& settings =
       scope.snapshot.manifest->settings();
   SIVF_CO_RETURN_IF_ERROR(CheckVectors(settings, request.queries));
   RowBatch queries{settings.dimension(), {}, request.queries.values};
   if (queries.values.empty()) {
-    SIVF_CO_ASSIGN_OR_RETURN(
-        queries,
-        co_await SampleStoredRows(node, view, scope, request.query_count));
+    ReadScope sample_scope = scope;
+    sample_scope.deadline = node.loop.GetTime() + kMaxSearchTimeout;
+    SIVF_CO_ASSIGN_OR_RETURN(queries,
+                             co_await SampleStoredRows(node, view, sample_scope,
+                                                       request.query_count));
   }
   std::vector<QueryInput> inputs = CreateQueryInputs(queries.GetVectors());
-  TrialSearcher searcher(context, scope);
+  TrialSearcher searcher(context, scope, step_work);
   if (!queries.ids.empty()) {
     SIVF_CO_ASSIGN_OR_RETURN(
         const std::vector<SearchResult> nearest,
@@ -172,11 +174,8 @@ Task<absl::StatusOr<RecallResult>> MeasureSnapshotRecall(
       const std::vector<SearchResult> results,
       co_await searcher.Search(
           inputs, {.k = request.k, .probe_count = request.probe_count}));
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const std::vector<SearchResult> references,
-      co_await searcher.Search(
-          inputs,
-          {.k = request.k, .probe_count = kMaxListCount, .is_exact = true}));
+  SIVF_CO_ASSIGN_OR_RETURN(const std::vector<SearchResult> references,
+                           co_await searcher.SearchAllRows(inputs, request.k));
   RecallResult result{.k = request.k,
                       .min_probe_count = kMaxListCount,
                       .min_recall = 1,
