@@ -586,10 +586,12 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [batch-with-attributes-refuses-searches](bug-batch-with-attributes-refuses-searches.md),
 [cheap-filter-is-refused](bug-cheap-filter-is-refused.md),
 [console-shows-earlier-search](bug-console-shows-earlier-search.md),
+[export-is-quadratic](bug-export-is-quadratic.md),
 [folds-exceed-memory-budget](bug-folds-exceed-memory-budget.md),
 [grpc-arrays-exceed-memory](bug-grpc-arrays-exceed-memory.md),
 [identical-rows-stall-searches](bug-identical-rows-stall-searches.md),
 [large-upsert-needs-segments](bug-large-upsert-needs-segments.md),
+[measurements-time-out](bug-measurements-time-out.md),
 [memory-refusal-precedes-fold](bug-memory-refusal-precedes-fold.md),
 [overlays-block-query-threads](bug-overlays-block-query-threads.md),
 [overwrites-exceed-memory-budget](bug-overwrites-exceed-memory-budget.md),

@@ -34,8 +34,8 @@ Task<absl::StatusOr<RowCount>> CountSnapshotRows(const SearchContext& context,
                                                  const ReadScope& scope,
                                                  const std::string& filter);
 
-// Ignores `request.filter`. Each worker sends at most one page of IDs, and only
-// the rows of the final page are read.
+// Ignores `request.filter`. The workers together list a few pages of IDs, and
+// each row of the final page is looked up only in its segment.
 Task<absl::StatusOr<ScanPage>> ScanSnapshotRows(const SearchContext& context,
                                                 TailPassQueue& tail_passes,
                                                 const ReadScope& scope,

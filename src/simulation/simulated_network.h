@@ -64,6 +64,7 @@ class SimulatedNetwork {
   const std::map<uint16_t, size_t>& GetMaxMessageByteCounts() const {
     return max_message_byte_counts_;
   }
+  void ClearMaxMessageByteCounts() { max_message_byte_counts_.clear(); }
 
  private:
   friend class SimulatedTransport;

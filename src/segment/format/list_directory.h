@@ -50,6 +50,9 @@ class ListDirectory {
   ListId GetFirstListId() const { return first_list_id_; }
   ListId GetLastListId() const { return last_list_id_; }
 
+  // Returns one entry per non-empty list, then one with the ends of the last.
+  std::span<const Entry> GetEntries() const { return entries_; }
+
   size_t GetResidentByteCount() const {
     return groups_.size() * sizeof(Group) + entries_.size() * sizeof(Entry);
   }
@@ -102,7 +105,6 @@ class ListDirectory {
   ListId first_list_id_ = 0;
   ListId last_list_id_ = 0;
   std::vector<Group> groups_;
-  // One per non-empty list, then one with the ends of the last.
   std::vector<Entry> entries_;
 };
 

@@ -33,9 +33,16 @@ class SegmentRows {
   // Adds the number of live matches. Requires a filter.
   Task<absl::Status> AddMatchCount(uint64_t& count);
 
-  // Offers the IDs of the live matches until `lowest` accepts no more.
+  // Offers the IDs of the live matches until `lowest` accepts no more. Requires
+  // a filter.
   Task<absl::Status> OfferIds(const proto::ListRowIds& request,
                               LowestIds& lowest);
+
+  // Offers the live matches by ascending ID from `next_id`, which it advances.
+  // Yields false if it stopped because the rows have cost `byte_budget`.
+  Task<absl::StatusOr<bool>> OfferIdsInOrder(uint64_t row_bytes,
+                                             uint64_t byte_budget,
+                                             RowId& next_id, LowestIds& lowest);
 
  private:
   // Fills `mask_`, and makes `max_match_count_` exact.
@@ -43,12 +50,6 @@ class SegmentRows {
 
   // Calls `visit` with the ID of each live row of `mask_`.
   Task<absl::Status> VisitMarkedIds(absl::FunctionRef<void(RowId)> visit);
-
-  // Offers the live matches by ascending ID from `next_id`, which it advances.
-  // Yields false if it stopped because the rows have cost `byte_budget`.
-  Task<absl::StatusOr<bool>> OfferIdsInOrder(uint64_t row_bytes,
-                                             uint64_t byte_budget,
-                                             RowId& next_id, LowestIds& lowest);
 
   ReadOperation& read_;
   const LiveSegment& live_;
@@ -130,7 +131,7 @@ Task<absl::StatusOr<bool>> SegmentRows::OfferIdsInOrder(uint64_t row_bytes,
           if ((!matcher_.has_value() ||
                matcher_->MarkRows(position, position + 1, mask_.data()) > 0) &&
               live_.IsLive(changes_, position, id)) {
-            lowest.OfferId(id);
+            lowest.OfferRow({id, live_.info->segment_id()});
           }
           return true;
         });
@@ -148,11 +149,6 @@ Task<absl::StatusOr<bool>> SegmentRows::OfferIdsInOrder(uint64_t row_bytes,
 Task<absl::Status> SegmentRows::OfferIds(const proto::ListRowIds& request,
                                          LowestIds& lowest) {
   RowId next_id = request.min_id();
-  if (!matcher_.has_value()) {
-    co_return (
-        co_await OfferIdsInOrder(kIdReadBytes, UINT64_MAX, next_id, lowest))
-        .status();
-  }
   if (max_match_count_ == 0) co_return absl::OkStatus();
   // In the order by ID, a page takes limit * row_count / match_count rows.
   const auto may_be_frequent = [&] {
@@ -178,8 +174,56 @@ Task<absl::Status> SegmentRows::OfferIds(const proto::ListRowIds& request,
     if (is_complete) co_return absl::OkStatus();
   }
   co_return co_await VisitMarkedIds([&](RowId id) {
-    if (id >= next_id) lowest.OfferId(id);
+    if (id >= next_id) lowest.OfferRow({id, live_.info->segment_id()});
   });
+}
+
+// The following two require `read.segments` by ascending `min_row_id`, so that
+// disjoint ID ranges end the search early.
+Task<absl::Status> OfferMatchingIds(ReadOperation& read,
+                                    const proto::ListRowIds& request,
+                                    LowestIds& lowest) {
+  SIVF_CO_ASSIGN_OR_RETURN(const proto::Filter filter,
+                           ParseMessage<proto::Filter>(request.filter()));
+  TimeSlice slice(read);
+  for (const LiveSegment& live : read.segments) {
+    if (!lowest.CanAccept(live.info->min_row_id())) break;
+    SIVF_CO_RETURN_IF_ERROR(
+        co_await slice.BeginStep(EstimateBindingBytes(request.filter(), live)));
+    SegmentRows rows(read, live, &filter, slice);
+    SIVF_CO_RETURN_IF_ERROR(co_await rows.OfferIds(request, lowest));
+  }
+  co_return absl::OkStatus();
+}
+
+// Each segment first offers only its share of the page. Otherwise the first
+// ones would each offer a whole page, most of which the later ones displace.
+Task<absl::Status> OfferAllIds(ReadOperation& read,
+                               const proto::ListRowIds& request,
+                               LowestIds& lowest) {
+  uint64_t row_count = 0;
+  for (const LiveSegment& live : read.segments) {
+    row_count += live.info->row_count();
+  }
+  std::vector<RowId> next_ids(read.segments.size(), request.min_id());
+  std::vector<bool> is_complete(read.segments.size());
+  TimeSlice slice(read);
+  for (const bool is_first_pass : {true, false}) {
+    for (size_t i = 0; i < read.segments.size(); ++i) {
+      const LiveSegment& live = read.segments[i];
+      if (!lowest.CanAccept(live.info->min_row_id())) break;
+      if (is_complete[i]) continue;
+      const uint64_t share =
+          1 + (request.limit() * live.info->row_count() / (row_count + 1));
+      SegmentRows rows(read, live, /*filter=*/nullptr, slice);
+      SIVF_CO_ASSIGN_OR_RETURN(
+          is_complete[i],
+          co_await rows.OfferIdsInOrder(
+              kIdReadBytes, is_first_pass ? share * kIdReadBytes : UINT64_MAX,
+              next_ids[i], lowest));
+    }
+  }
+  co_return absl::OkStatus();
 }
 
 }  // namespace
@@ -199,27 +243,19 @@ Task<absl::StatusOr<uint64_t>> CountMatchingRows(
   co_return count;
 }
 
-Task<absl::StatusOr<proto::Rows>> ListMatchingRowIds(
+Task<absl::StatusOr<proto::ListedRows>> ListMatchingRowIds(
     ReadOperation& read, const proto::ListRowIds& request) {
-  SIVF_CO_ASSIGN_OR_RETURN(const proto::Filter filter,
-                           ParseMessage<proto::Filter>(request.filter()));
-  // In this order, segments with disjoint ID ranges end the search early.
   std::ranges::sort(read.segments, {}, [](const LiveSegment& live) {
     return live.info->min_row_id();
   });
-  LowestIds lowest(request.limit());
-  TimeSlice slice(read);
-  for (const LiveSegment& live : read.segments) {
-    if (!lowest.CanAccept(live.info->min_row_id())) break;
-    SIVF_CO_RETURN_IF_ERROR(
-        co_await slice.BeginStep(EstimateBindingBytes(request.filter(), live)));
-    SegmentRows rows(read, live, request.has_filter() ? &filter : nullptr,
-                     slice);
-    SIVF_CO_RETURN_IF_ERROR(co_await rows.OfferIds(request, lowest));
+  LowestIds lowest(request.limit(), request.max_id());
+  const auto offer_ids = request.has_filter() ? OfferMatchingIds : OfferAllIds;
+  SIVF_CO_RETURN_IF_ERROR(co_await offer_ids(read, request, lowest));
+  proto::ListedRows rows;
+  for (const ListedRow& row : lowest.TakeSortedRows()) {
+    rows.add_ids(row.id);
+    rows.add_segment_ids(row.segment_id);
   }
-  const std::vector<RowId> ids = lowest.TakeSortedIds();
-  proto::Rows rows;
-  rows.mutable_ids()->Add(ids.begin(), ids.end());
   co_return rows;
 }
 

@@ -14,7 +14,7 @@ Task<absl::StatusOr<uint64_t>> CountMatchingRows(
     ReadOperation& read, const proto::CountMatches& request);
 
 // Requires a positive `limit`.
-Task<absl::StatusOr<proto::Rows>> ListMatchingRowIds(
+Task<absl::StatusOr<proto::ListedRows>> ListMatchingRowIds(
     ReadOperation& read, const proto::ListRowIds& request);
 
 }  // namespace sivf

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "absl/container/btree_map.h"
 #include "log/replicated_log.h"
 #include "metadata/manifest.h"
 
@@ -12,15 +13,14 @@ namespace {
 // The estimated cost of looking up one ID, in bytes read.
 constexpr uint64_t kIdLookupBytes = 256;
 
-void AddListRowCounts(const LiveSegment& live, proto::RowCounts& counts) {
-  const Segment& segment = *live.segment;
-  const auto list_count = static_cast<int>(segment.GetModel().GetListCount());
-  auto& list_row_counts = *counts.mutable_list_row_counts();
-  list_row_counts.Resize(list_count, 0);
-  for (int list_id = 0; list_id < list_count; ++list_id) {
-    list_row_counts[list_id] +=
-        segment.GetListBegin(list_id + 1) - segment.GetListBegin(list_id);
+// Returns the number of non-empty lists.
+size_t AddListRowCounts(const Segment& segment,
+                        absl::btree_map<ListId, uint64_t>& row_counts) {
+  const auto entries = segment.GetDirectory().GetEntries();
+  for (size_t i = 0; i + 1 < entries.size(); ++i) {
+    row_counts[entries[i].list_id] += entries[i + 1].begin - entries[i].begin;
   }
+  return entries.size() - 1;
 }
 
 size_t CountMarkedRows(const LiveSegment& live) {
@@ -40,7 +40,7 @@ bool RowCounter::DeadRows::CanExtendTo(const LiveSegment& live,
 }
 
 Task<absl::StatusOr<proto::RowCounts>> RowCounter::CountRows(
-    ReadOperation& read) {
+    ReadOperation& read, const proto::CountRows& request) {
   std::erase_if(cached_dead_rows_, [&](const auto& entry) {
     return FindSegment(*read.snapshot.manifest, entry.first) == nullptr;
   });
@@ -52,7 +52,8 @@ Task<absl::StatusOr<proto::RowCounts>> RowCounter::CountRows(
     dead_rows.push_back(is_usable ? cached : nullptr);
   }
   const UnreadablePageCheck page_check(read.node.file_system);
-  auto counts = co_await AwaitOnExecutor(read, UpdateAndCount(read, dead_rows));
+  auto counts =
+      co_await AwaitOnExecutor(read, UpdateAndCount(read, request, dead_rows));
   SIVF_CO_RETURN_IF_ERROR(page_check.CheckPages());
   // Keeps the progress of an expired request too, so that retries converge.
   for (size_t index = 0; index < dead_rows.size(); ++index) {
@@ -66,10 +67,11 @@ Task<absl::StatusOr<proto::RowCounts>> RowCounter::CountRows(
 }
 
 Task<absl::StatusOr<proto::RowCounts>> RowCounter::UpdateAndCount(
-    ReadOperation& read,
+    ReadOperation& read, const proto::CountRows& request,
     std::vector<std::shared_ptr<const DeadRows>>& dead_rows) {
   const Snapshot& snapshot = read.snapshot;
   proto::RowCounts counts;
+  absl::btree_map<ListId, uint64_t> list_row_counts;
   TimeSlice slice(read);
   for (size_t index = 0; index < read.segments.size(); ++index) {
     const LiveSegment& segment = read.segments[index];
@@ -79,8 +81,7 @@ Task<absl::StatusOr<proto::RowCounts>> RowCounter::UpdateAndCount(
         known ? known->snapshot_index : info.base_index();
     const uint64_t change_count = snapshot.changes.CountChanges(known_index);
     SIVF_CO_RETURN_IF_ERROR(co_await slice.BeginStep(
-        std::min(change_count, info.row_count()) * kIdLookupBytes +
-        segment.segment->GetModel().GetListCount() * sizeof(uint64_t)));
+        std::min(change_count, info.row_count()) * kIdLookupBytes));
     if (!known || change_count > 0) {
       absl::StatusOr<DeleteBitmap> rows =
           known ? known->rows : segment.FindDeadRows(snapshot.changes);
@@ -94,9 +95,15 @@ Task<absl::StatusOr<proto::RowCounts>> RowCounter::UpdateAndCount(
     }
     counts.add_live_row_counts(info.row_count() -
                                known->rows.GetDeletedCount());
-    if (info.fingerprint() == snapshot.manifest->current_fingerprint()) {
-      AddListRowCounts(segment, counts);
+    if (request.includes_lists() &&
+        info.fingerprint() == snapshot.manifest->current_fingerprint()) {
+      slice.AddWork(AddListRowCounts(*segment.segment, list_row_counts) *
+                    kIdLookupBytes);
     }
+  }
+  for (const auto& [list_id, row_count] : list_row_counts) {
+    counts.add_list_ids(list_id);
+    counts.add_list_row_counts(row_count);
   }
   co_return counts;
 }

@@ -15,7 +15,8 @@ namespace sivf {
 // Use it on the event loop.
 class RowCounter {
  public:
-  Task<absl::StatusOr<proto::RowCounts>> CountRows(ReadOperation& read);
+  Task<absl::StatusOr<proto::RowCounts>> CountRows(
+      ReadOperation& read, const proto::CountRows& request);
 
  private:
   // The rows of a segment that are not live at `snapshot_index`.
@@ -32,7 +33,7 @@ class RowCounter {
   // Brings each of `dead_rows`, which may be null, to the snapshot of `read`.
   // Runs on the query executor.
   static Task<absl::StatusOr<proto::RowCounts>> UpdateAndCount(
-      ReadOperation& read,
+      ReadOperation& read, const proto::CountRows& request,
       std::vector<std::shared_ptr<const DeadRows>>& dead_rows);
 
   std::map<SegmentId, std::shared_ptr<const DeadRows>> cached_dead_rows_;

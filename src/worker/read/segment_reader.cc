@@ -4,8 +4,10 @@
 #include <optional>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "attributes/schema.h"
 #include "base/bytes.h"
+#include "base/lowest_ids.h"
 #include "metadata/manifest.h"
 #include "worker/read/attribute_reads.h"
 #include "worker/read/matching_rows.h"
@@ -79,14 +81,22 @@ std::vector<LiveSegment*> SelectEditedSegments(
 // Runs on the query executor.
 Task<absl::StatusOr<proto::Rows>> FindLiveRows(
     ReadOperation& read, const proto::LookUpRows& request) {
-  const RowLookup lookup(
-      {request.ids().data(), static_cast<size_t>(request.ids_size())});
+  absl::flat_hash_map<SegmentId, std::vector<RowId>> ids_by_segment;
+  for (int i = 0; i < request.segment_ids_size(); ++i) {
+    ids_by_segment[request.segment_ids(i)].push_back(request.ids(i));
+  }
+  std::optional<RowLookup> lookup;
+  if (request.segment_ids().empty())
+    lookup.emplace(std::span(request.ids().data(), request.ids_size()));
   proto::Rows rows;
   TimeSlice slice(read);
   for (const LiveSegment& live : read.segments) {
+    if (!request.segment_ids().empty()) {
+      lookup.emplace(ids_by_segment[live.info->segment_id()]);
+    }
     SIVF_CO_RETURN_IF_ERROR(
-        co_await slice.BeginStep(lookup.EstimateByteCount(live)));
-    const auto found = lookup.FindRows(live);
+        co_await slice.BeginStep(lookup->EstimateByteCount(live)));
+    const auto found = lookup->FindRows(live);
     if (!found.ok()) co_return read.ReportCorruption(live, found.status());
     for (const auto& [position, id] : *found) {
       if (!live.IsLive(read.snapshot.changes, position, id)) continue;
@@ -173,8 +183,9 @@ Task<absl::Status> SegmentReader::RunOperation(
       co_return co_await StoreResult(LookUpRows(read, request.look_up()),
                                      *response.mutable_rows());
     case proto::ReadSegmentsRequest::kCount:
-      co_return co_await StoreResult(row_counter.CountRows(read),
-                                     *response.mutable_counts());
+      co_return co_await StoreResult(
+          row_counter.CountRows(read, request.count()),
+          *response.mutable_counts());
     case proto::ReadSegmentsRequest::kCountMatches: {
       SIVF_CO_ASSIGN_OR_RETURN(
           const uint64_t count,
@@ -185,7 +196,7 @@ Task<absl::Status> SegmentReader::RunOperation(
     }
     case proto::ReadSegmentsRequest::kListIds:
       co_return co_await StoreResult(ListRowIds(read, request.list_ids()),
-                                     *response.mutable_rows());
+                                     *response.mutable_listed_rows());
     case proto::ReadSegmentsRequest::OPERATION_NOT_SET:
       break;
   }
@@ -223,6 +234,12 @@ Task<absl::StatusOr<proto::ScanResults>> SegmentReader::Scan(
 
 Task<absl::StatusOr<proto::Rows>> SegmentReader::LookUpRows(
     ReadOperation& read, const proto::LookUpRows& request) {
+  if (!request.segment_ids().empty() &&
+      request.segment_ids_size() != request.ids_size()) {
+    co_return absl::InvalidArgumentError(
+        absl::StrFormat("segment_ids has %d elements, expected 0 or %d",
+                        request.segment_ids_size(), request.ids_size()));
+  }
   const proto::CollectionSettings& settings =
       read.snapshot.manifest->settings();
   const uint64_t result_bytes =
@@ -240,16 +257,17 @@ Task<absl::StatusOr<proto::Rows>> SegmentReader::LookUpRows(
   co_return co_await AwaitOnExecutor(read, FindLiveRows(read, request));
 }
 
-Task<absl::StatusOr<proto::Rows>> SegmentReader::ListRowIds(
+Task<absl::StatusOr<proto::ListedRows>> SegmentReader::ListRowIds(
     ReadOperation& read, const proto::ListRowIds& request) {
-  constexpr uint64_t kMaxLimit = kMaxMessageBytes / sizeof(RowId) / 2;
+  constexpr uint64_t kMaxLimit = kMaxMessageBytes / sizeof(ListedRow) / 2;
   if (request.limit() == 0 || request.limit() > kMaxLimit) {
     co_return absl::InvalidArgumentError(absl::StrFormat(
         "limit is %d, expected 1 to %d", request.limit(), kMaxLimit));
   }
   SIVF_CO_ASSIGN_OR_RETURN(
       const Semaphore::Permit result_permit,
-      Reserve(buffer_bytes_, request.limit() * sizeof(RowId), "read buffers"));
+      Reserve(buffer_bytes_, request.limit() * sizeof(ListedRow),
+              "read buffers"));
   co_return co_await AwaitOnExecutor(read, ListMatchingRowIds(read, request));
 }
 

@@ -27,7 +27,7 @@ class SegmentReader {
   Task<absl::StatusOr<proto::Rows>> LookUpRows(
       ReadOperation& read, const proto::LookUpRows& request);
 
-  Task<absl::StatusOr<proto::Rows>> ListRowIds(
+  Task<absl::StatusOr<proto::ListedRows>> ListRowIds(
       ReadOperation& read, const proto::ListRowIds& request);
 
   absl::StatusOr<Semaphore::Permit> Reserve(Semaphore& budget,

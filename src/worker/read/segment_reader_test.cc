@@ -279,12 +279,35 @@ TEST_F(SegmentReaderTest, CountsEachChangedRowOnceAcrossRepeatedCounts) {
   EXPECT_EQ(CountLiveRows(MakeRead()), 485);
 
   auto request = MakeRead();
-  request.mutable_count();
+  request.mutable_count()->set_includes_lists(true);
   const auto counts = Call(kReplica, kReadSegments, request).value().counts();
   EXPECT_EQ(counts.list_row_counts_size(), kListCount);
   EXPECT_EQ(std::reduce(counts.list_row_counts().begin(),
                         counts.list_row_counts().end()),
             1000);
+}
+
+TEST_F(SegmentReaderTest, LooksUpEachIdOnlyInItsListedSegment) {
+  UpsertRows(0, 200);
+  FlushTail(/*max_segment_rows=*/100);
+  auto request = MakeRead();
+  request.mutable_list_ids()->set_limit(200);
+  request.mutable_list_ids()->set_max_id(149);
+  const proto::ListedRows listed =
+      Call(kReplica, kReadSegments, request).value().listed_rows();
+  ASSERT_EQ(listed.ids_size(), 150);
+
+  proto::LookUpRows& lookup = *request.mutable_look_up();
+  *lookup.mutable_ids() = listed.ids();
+  *lookup.mutable_segment_ids() = listed.segment_ids();
+  EXPECT_EQ(Call(kReplica, kReadSegments, request).value().rows().ids_size(),
+            150);
+  lookup.set_segment_ids(0, GetManifest().last_segment_id() + 1);
+  EXPECT_EQ(Call(kReplica, kReadSegments, request).value().rows().ids_size(),
+            149);
+  lookup.mutable_segment_ids()->RemoveLast();
+  EXPECT_EQ(Call(kReplica, kReadSegments, request).status().code(),
+            StatusCode::kInvalidArgument);
 }
 
 TEST_F(SegmentReaderTest, RefusesSegmentThatIsNotLoaded) {
