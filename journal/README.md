@@ -69,6 +69,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [Seeding the threshold](threshold-seeding.md): a first round that learns the threshold.
 - [Predicting the threshold](threshold-prediction.md): saving that round.
 - [Removed neighbors](removed-neighbors.md): checking for absent rows only near them.
+- [Thinned neighbors](thinned-neighbors.md): the cost of filters, and noticing absent rows from the distances of the hits.
 - [A tighter predicted threshold](threshold-features.md): what its slack costs, list statistics as features, and near duplicates.
 - [Forming batches in the client](client-bursts.md): why the client groups requests.
 - [Admission control](admission-control.md): refusing work that would be late.
@@ -365,11 +366,14 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 
 [absent-rows-unnoticed](bug-absent-rows-unnoticed.md),
 [audits-raise-sufficient-level](bug-audits-raise-sufficient-level.md),
+[broad-filter-probes-most-lists](bug-broad-filter-probes-most-lists.md),
 [central-queries-miss-recall](bug-central-queries-miss-recall.md),
+[central-region-without-direction](bug-central-region-without-direction.md),
 [central-rows-are-not-calibrated](bug-central-rows-are-not-calibrated.md),
 [codes-discard-neighbors](bug-codes-discard-neighbors.md),
 [dense-category-takes-permitted-miss](bug-dense-category-takes-permitted-miss.md),
 [dot-recall-falls-in-retraining](bug-dot-recall-falls-in-retraining.md),
+[dropped-neighbors-go-unnoticed](bug-dropped-neighbors-go-unnoticed.md),
 [drift-within-lists](bug-drift-within-lists.md),
 [easy-classes-delay-audits](bug-easy-classes-delay-audits.md),
 [emptied-lists-mislead-probe-rule](bug-emptied-lists-mislead-probe-rule.md),

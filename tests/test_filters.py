@@ -135,6 +135,10 @@ def test_default_nprobe_grows_only_with_a_filter_and_keeps_recall(collection):
     assert np.mean(nprobes) == pytest.approx(default_nprobe, rel=0.2)
     assert max(nprobes) <= 4 * default_nprobe
     assert collection.search(queries[0], k=50, nprobe=3)["stats"]["nprobe"] == 3
+    all_rows = {"field": "rank", "gte": 0}
+    results = collection.search_batch(queries, k=50, filter=all_rows)
+    assert mirror.select_matches(all_rows).compute_recall(results, queries, 50) >= 0.95
+    assert np.mean([result["stats"]["nprobe"] for result in results]) <= 1.5 * np.mean(nprobes)
     for selectivity in (0.5, 0.01, 0.0001):
         independent = {"field": "rank", "lt": round(selectivity * row_count)}
         correlated = {"field": "x", "lt": float(np.quantile(vectors[:, 0], selectivity))}
@@ -142,7 +146,7 @@ def test_default_nprobe_grows_only_with_a_filter_and_keeps_recall(collection):
             oracle = mirror.select_matches(clause)
             results = collection.search_batch(queries, k=50, filter=clause)
             assert oracle.compute_recall(results, queries, min(50, len(oracle.rows))) >= 0.95
-            assert np.all([result["stats"]["nprobe"] for result in results] > np.array(nprobes))
+            assert np.mean([result["stats"]["nprobe"] for result in results]) > np.mean(nprobes)
             # A partial search keeps no threshold between rounds.
             for options in ({"routing": "per_segment"}, {"allow_partial": True}, {}):
                 others = collection.search_batch(queries, k=50, filter=clause, **options)

@@ -39,9 +39,8 @@ def test_default_settings_reach_target_recall(collection, metric):
     stats = [result["stats"] for result in results]
     mean_nprobe = np.mean([entry["nprobe"] for entry in stats])
     assert mean_nprobe == pytest.approx(collection.describe()["default_nprobe"], rel=0.15)
-    # A central query may scan all lists, and under cosine, about one in 2,000 of these is central.
     scanned_shares = np.array([entry["scanned_row_count"] for entry in stats]) / len(vectors)
-    assert np.count_nonzero(scanned_shares >= 1) <= (4 if metric == "cosine" else 0)
+    assert np.max(scanned_shares) < 1
     assert np.mean(scanned_shares) < 0.55
 
 

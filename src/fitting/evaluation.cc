@@ -75,7 +75,9 @@ class CaseTotals {
         break;
       }
       progress.MarkScanned(decision.ranks);
+      const uint32_t round_count = progress.round_count;
       progress = search.ScanLists(progress.is_scanned);
+      progress.round_count = round_count;
       progress.query_type = decision.query_type;
     }
     sums_.deepened_share += ranking.list_ids.size() > first_depth ? 1 : 0;

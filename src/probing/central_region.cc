@@ -12,6 +12,10 @@ namespace {
 constexpr double kMedianShare = 0.25;
 constexpr double kFirstPercentileShare = 0.64;
 
+// The squared norm of the mean of n unit vectors without a common direction is
+// about 1 / n. Below this multiple of that, the mean's direction is random.
+constexpr double kMinDirectionSignificance = 4;
+
 constexpr size_t kEdgeQueryCount = 96;
 constexpr size_t kInnerQueryCount = 48;
 constexpr size_t kMinInnerRowCount = 32;
@@ -42,6 +46,12 @@ CentralRegion CentralRegion::Measure(Metric metric, MatrixView sample) {
   if (metric == Metric::kDot || row_count == 0) return {};
   CentralRegion region{.center = ComputeMean(metric, sample, 0, row_count)};
   if (!ValidateVector(metric, region.center).ok()) return {};
+  if (const double norm = ComputeNorm(region.center);
+      metric == Metric::kCosine &&
+      norm * norm * static_cast<double>(row_count) <
+          kMinDirectionSignificance) {
+    return {};
+  }
   std::vector<double> distances(row_count);
   for (size_t row = 0; row < row_count; ++row) {
     distances[row] = ComputeDistance(metric, sample.GetRow(row), region.center);

@@ -13,7 +13,8 @@ namespace sivf {
 // do. The neighbors of such a query can be the most central rows of any list.
 struct CentralRegion {
   // Returns the region of a random `sample` of the rows. It is empty under
-  // kDot, whose hits do not depend on the query's norm.
+  // kDot, whose hits do not depend on the query's norm, and under kCosine if
+  // the rows have no common direction.
   static CentralRegion Measure(Metric metric, MatrixView sample);
 
   // Returns means of rows of that `sample`, without IDs: those at the region's

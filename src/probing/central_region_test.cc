@@ -45,6 +45,10 @@ TEST(CentralRegionTest, IsEmptyUnderDotOrWithoutAMeanDirection) {
   const RowBatch rows = GenerateRows(0);
   EXPECT_TRUE(
       CentralRegion::Measure(Metric::kDot, rows.GetVectors()).center.empty());
+  EXPECT_TRUE(CentralRegion::Measure(Metric::kCosine, rows.GetVectors())
+                  .center.empty());
+  EXPECT_FALSE(
+      CentralRegion::Measure(Metric::kL2, rows.GetVectors()).center.empty());
   const std::vector<float> opposite_rows = {1, -1};
   EXPECT_TRUE(CentralRegion::Measure(Metric::kCosine, {opposite_rows, 1})
                   .center.empty());

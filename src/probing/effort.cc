@@ -80,11 +80,11 @@ EffortLevel AddHeadroom(EffortLevel level, QueryType type, bool may_lack_rows) {
     return std::max(
         level, std::min(level + kCentralHeadroom, kMaxCentralHeadroomLevel));
   }
-  const EffortLevel raised =
-      type == QueryType::kUnusual
-          ? std::max(level + kUnusualHeadroom, kMinUnusualLevel)
-          : level + (may_lack_rows ? kAbsentRowHeadroom : 0);
-  return std::max(level, std::min(raised, kMaxEstimatedLevel));
+  if (type == QueryType::kOrdinary) {
+    return may_lack_rows ? AddAbsentRowHeadroom(level) : level;
+  }
+  return std::max(level, std::clamp(level + kUnusualHeadroom, kMinUnusualLevel,
+                                    kMaxEstimatedLevel));
 }
 
 std::span<const EffortLevel> GetBucketLevels(const EffortLevels& levels,
@@ -140,6 +140,11 @@ Effort GetEffort(EffortLevel level) {
           .central_list_exponent = GetFraction(level, 0, kAllListsLevel),
           .margins = GetLevelMargins(level),
           .is_exact = level >= kExactLevel};
+}
+
+EffortLevel AddAbsentRowHeadroom(EffortLevel level) {
+  return std::max(level,
+                  std::min(level + kAbsentRowHeadroom, kMaxEstimatedLevel));
 }
 
 ScanMargins SelectWiderMargins(const ScanMargins& left,
@@ -222,8 +227,7 @@ EffortLevel EffortLevels::GetLevel(SearchClass search_class,
   const bool is_central_trial =
       trial_level.has_value() && search_class.type == QueryType::kCentral;
   if (!is_class_audited && !is_central_trial) {
-    level = std::max(AddHeadroom(level, search_class.type,
-                                 search_class.has_filter || may_lack_rows),
+    level = std::max(AddHeadroom(level, search_class.type, may_lack_rows),
                      IsUnbounded(*this, search_class) ? kUnboundedLevel : 0);
   }
   level = std::max(level, min_level);

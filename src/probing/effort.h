@@ -49,6 +49,9 @@ struct Effort {
 
 Effort GetEffort(EffortLevel level);
 
+// Returns `level` with the further levels of a search that lacks near rows.
+EffortLevel AddAbsentRowHeadroom(EffortLevel level);
+
 // Returns the greater of each pair of margins, and no cutoff.
 ScanMargins SelectWiderMargins(const ScanMargins& left,
                                const ScanMargins& right);
@@ -118,7 +121,7 @@ struct EffortLevels {
 
   // The hits of a filter lie among more than k rows, up to those of
   // `spanned_bucket`, so the calibrated levels of those buckets apply too. A
-  // search that `may_lack_rows` has a filter's headroom until it is audited.
+  // search that `may_lack_rows` has further levels until it is audited.
   // Until then, a selection that may return only the first ranks also has the
   // levels of the lower buckets.
   EffortLevel GetLevel(SearchClass search_class, size_t spanned_bucket = 0,

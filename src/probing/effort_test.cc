@@ -51,9 +51,11 @@ TEST(EffortLevelsTest, AuditsRemoveTheHeadroomButKeepTheCalibratedLevel) {
   for (const SearchClass search_class : {SearchClass{.has_filter = true},
                                          {.type = QueryType::kUnusual},
                                          {.type = QueryType::kCentral}}) {
-    EXPECT_GT(levels.GetLevel(search_class), 7);
+    // Only the scans show whether a filter excludes the near rows.
+    const bool may_lack_rows = search_class.has_filter;
+    EXPECT_GT(levels.GetLevel(search_class, 0, may_lack_rows), 7);
     is_audited[search_class.GetIndex()] = true;
-    EXPECT_EQ(levels.GetLevel(search_class), 7);
+    EXPECT_EQ(levels.GetLevel(search_class, 0, may_lack_rows), 7);
   }
   EXPECT_EQ(levels.ComputeMissFactor(), 1);
 

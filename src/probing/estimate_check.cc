@@ -1,5 +1,6 @@
 #include "probing/estimate_check.h"
 
+#include <algorithm>
 #include <cmath>
 #include <vector>
 
@@ -99,6 +100,18 @@ bool NeedsMoreLists(std::span<const CheckedList> lists,
   return HasTooManyLateHits(lists, context) ||
          (context.may_lack_rows &&
           HasTooManyLateHits(EqualizeRowCounts(lists), context));
+}
+
+bool HasHitsInLastHalf(std::span<const CheckedList> lists,
+                       size_t unscanned_list_count,
+                       const CheckContext& context) {
+  if (lists.empty() || unscanned_list_count == 0) return false;
+  const double miss_factor =
+      2 * std::min(1.0, static_cast<double>(unscanned_list_count) /
+                            static_cast<double>(lists.size()));
+  return CountLateHits(lists, 0.5).observed >
+         std::round(context.permitted_miss *
+                    static_cast<double>(context.hit_count) / miss_factor);
 }
 
 }  // namespace sivf

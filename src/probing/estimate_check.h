@@ -31,4 +31,11 @@ struct CheckContext {
 bool NeedsMoreLists(std::span<const CheckedList> lists,
                     const CheckContext& context);
 
+// The same where no estimate holds. It assumes that each of the
+// `unscanned_list_count` following lists holds at most the mean hits of the
+// last half of `lists`, and all of them at most twice the hits of that half.
+bool HasHitsInLastHalf(std::span<const CheckedList> lists,
+                       size_t unscanned_list_count,
+                       const CheckContext& context);
+
 }  // namespace sivf

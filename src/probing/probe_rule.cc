@@ -11,6 +11,7 @@
 #include "probing/level_trials.h"
 #include "probing/list_limit.h"
 #include "probing/long_rows.h"
+#include "probing/neighbor_gap.h"
 #include "probing/portable_math.h"
 #include "probing/shard_dropping.h"
 #include "probing/shard_selection.h"
@@ -48,9 +49,10 @@ constexpr double kMaxRemainderShare = 0.6;
 constexpr size_t kDepthFactor = 4;
 constexpr double kDepthPerProbe = 2.25;
 
-// The first round of a filtered search is that for this multiple of k, which
-// suffices for broad filters.
-constexpr uint32_t kFilteredKFactor = 4;
+// The first round of a filtered search is the unfiltered one for this multiple
+// of k. It suffices if that many nearest rows contain the hits. See
+// journal/thinned-neighbors.md.
+constexpr uint32_t kFilteredKFactor = 2;
 
 // If this share of the hits lies in a few of the needed lists, the hits
 // are usually all there, as for a copy of a stored row. The first round then
@@ -97,12 +99,14 @@ constexpr EffortLevel kMinShardSelectionLevel = kTrialLevels[1] + 1;
 // The ranking is deepened if the selection has more than this share of it.
 constexpr double kMaxSelectedDepthShare = 0.8;
 
-// Returns the typical lists of `goal` relative to those of a top-50 search.
-// They grow with about the fourth root of k.
-double GetProbeFactor(const ProbeGoal& goal) {
-  return std::sqrt(std::sqrt(goal.k * (goal.has_filter ? kFilteredKFactor : 1) /
-                             double{kTypicalK}));
+// Returns the k of the first round.
+uint32_t GetFirstK(const ProbeGoal& goal) {
+  return goal.k * (goal.has_filter ? kFilteredKFactor : 1);
 }
+
+// Returns the typical lists of a search for `k` rows relative to those of a
+// top-50 search. They grow with about the fourth root of k.
+double GetProbeFactor(double k) { return std::sqrt(std::sqrt(k / kTypicalK)); }
 
 // Returns the part of the allowed share that an estimate for `list_count` lists
 // may use. With few lists, the error of one list's estimate is a large share of
@@ -182,6 +186,16 @@ class ProbeRule {
       list_count_ = std::max(list_count_, models[model].list_count);
       row_count_ += models[model].row_count;
     }
+    if (goal.has_filter && !IsFirstRound()) {
+      selectivity_ = EstimateSelectivity(rankings, models, progress);
+    }
+    has_neighbor_gap_ = (goal.has_filter || MayLackNeighbors()) &&
+                        HasNeighborGap(goal.metric, progress.sample_distances);
+    // Further lists dilute what a filter excludes near the query. With a limit
+    // of lists, the estimate would then no longer continue the search.
+    is_thinned_ = has_neighbor_gap_ || selectivity_ * kFilteredKFactor < 1 ||
+                  (goal.has_filter && progress.round_count > 1 &&
+                   HasListLimit(goal.calibrated_row_count, list_count_));
   }
 
   ProbeDecision Decide() {
@@ -230,14 +244,21 @@ class ProbeRule {
     return static_cast<double>(needs_unranked_lists ? depth_
                                                     : decision.ranks.size()) >=
            kUnusualExtraListCount +
-               (kUnusualProbeFactor * std::max(1.0, GetProbeFactor(goal_)) *
+               (kUnusualProbeFactor *
+                std::max(1.0, GetProbeFactor(GetFirstK(goal_))) *
                 static_cast<double>(goal_.typical_probe_count));
   }
 
   EffortLevel GetLevel(const EffortLevels& levels, QueryType type) const {
+    const SearchClass search_class = goal_.GetClass(type);
+    const size_t bucket = FindBucket(CountSpannedRows());
+    // Such queries are too rare for the audits of their class to protect them.
+    if (has_neighbor_gap_ && type == QueryType::kOrdinary) {
+      return AddAbsentRowHeadroom(levels.GetLevel(search_class, bucket));
+    }
     return levels.GetLevel(
-        goal_.GetClass(type), FindBucket(CountSpannedRows()),
-        goal_.has_filter || NeedsLateHeadroom(type) ||
+        search_class, bucket,
+        is_thinned_ || NeedsLateHeadroom(type) ||
             (goal_.may_lack_rows && row_count_ < kMaxHeadroomRowCount));
   }
 
@@ -252,15 +273,15 @@ class ProbeRule {
   // Returns the scanned lists at which the estimate counts as satisfied. A
   // level that was calibrated without a limit keeps none as the lists grow.
   size_t GetListLimit(EffortLevel level) const {
-    if (goal_.has_filter || IsCentral() ||
-        !HasListLimit(goal_.calibrated_row_count, list_count_)) {
+    if (IsCentral() || !HasListLimit(goal_.calibrated_row_count, list_count_)) {
       return SIZE_MAX;
     }
     const float limit_level =
         static_cast<float>(level) +
         (kLimitLevelsPerTargetHalving * goal_.levels.target_halving_count);
     return static_cast<size_t>(
-        kListLimitOfLevel0 * GetProbeFactor(goal_) *
+        kListLimitOfLevel0 *
+        GetProbeFactor(std::max<double>(GetFirstK(goal_), CountSpannedRows())) *
         ComputePowerOfTwo(limit_level / kLevelsPerHalving));
   }
 
@@ -268,14 +289,15 @@ class ProbeRule {
     level_ = level;
     effort_ = GetEffort(level);
     // The tolerance would cancel the headroom.
-    if (NeedsLateHeadroom(type)) effort_.miss_tolerance = 1;
+    if (IsNewlyThinned() || NeedsLateHeadroom(type)) effort_.miss_tolerance = 1;
     list_limit_ = std::max(GetListLimit(level), GetMinListCount());
     ProbeDecision decision = SelectLists();
     decision.query_type = type;
     if (decision.action == ProbeDecision::Action::kScan && !IsFirstRound()) {
-      decision.distrusts_narrow_margins = NeedsLateHeadroom(type);
+      decision.distrusts_narrow_margins =
+          is_thinned_ || NeedsLateHeadroom(type);
       decision.distrusts_cutoff =
-          decision.distrusts_narrow_margins ||
+          decision.distrusts_narrow_margins || goal_.has_filter ||
           (MayLackNeighbors() && list_limit_ != SIZE_MAX);
     }
     return decision;
@@ -290,7 +312,15 @@ class ProbeRule {
     if (IsCentral() && scanned_list_count_ < GetMinListCount()) {
       return ScanLists(std::vector(GetMinListCount(), true));
     }
-    std::vector<bool> is_selected(depth_);
+    // The first round may have skipped shards and used a cutoff. Only a further
+    // round repeats it without those, so this selects at least one more list.
+    std::vector<bool> is_selected(
+        IsNewlyThinned() && goal_.AllowsNarrowMargins(QueryType::kOrdinary)
+            ? scanned_list_count_ + 1
+            : 0,
+        true);
+    if (is_selected.size() > depth_) return RankDeeper();
+    is_selected.resize(depth_);
     for (size_t model = 0; model < models_.size(); ++model) {
       if (!SelectListsOfLongRows(model, is_selected)) return RankDeeper();
       const HitEstimate& estimate = estimates_[model];
@@ -334,16 +364,18 @@ class ProbeRule {
 
   bool IsFirstRound() const { return scanned_list_count_ == 0; }
 
+  bool IsNewlyThinned() const {
+    return is_thinned_ && progress_.round_count == 1;
+  }
+
   bool IsScanned(size_t rank) const {
     return rank < progress_.is_scanned.size() && progress_.is_scanned[rank];
   }
 
   // Returns among how many of the nearest rows the hits lie, counting those
-  // that do not match the filter.
+  // that a narrow filter excludes.
   double CountSpannedRows() const {
-    if (!goal_.has_filter) return goal_.k;
-    if (progress_.match_count == 0) return goal_.k * kFilteredKFactor;
-    return goal_.k / EstimateSelectivity(rankings_, models_, progress_);
+    return is_thinned_ && selectivity_ > 0 ? goal_.k / selectivity_ : goal_.k;
   }
 
   // Returns at least 1.
@@ -358,9 +390,8 @@ class ProbeRule {
 
   HitEstimate EstimateModelHits(size_t model, uint32_t k,
                                 std::optional<ScanEvidence> evidence) const {
-    if (goal_.has_filter && evidence.has_value()) {
-      evidence->selectivity =
-          EstimateSelectivity(rankings_, models_, progress_);
+    if (goal_.has_filter && is_thinned_ && evidence.has_value()) {
+      evidence->selectivity = selectivity_;
     }
     return EstimateHits(
         ComputeHitFeatures(rankings_[model], models_[model], k, evidence));
@@ -418,9 +449,10 @@ class ProbeRule {
     // A list that is scanned for its long rows says nothing about the others.
     const std::vector<float> long_row_shares =
         EstimateModelLongRows(model, hit_count, progress_.sample_evidence);
+    std::vector<CheckedList> lists;
+    lists.reserve(scanned_list_count_);
     for (const std::vector<uint32_t>& ranks : OrderRanks(sample_estimate)) {
-      std::vector<CheckedList> lists;
-      lists.reserve(scanned_list_count_);
+      lists.clear();
       for (const uint32_t rank : ranks) {
         if (!IsScanned(rank) ||
             (!long_row_shares.empty() &&
@@ -433,7 +465,10 @@ class ProbeRule {
       }
       if (NeedsMoreLists(lists, context)) return true;
     }
-    return false;
+    // No calibration has measured the limit for such a search. `lists` are in
+    // the order of their distances.
+    return is_thinned_ && scanned_list_count_ >= list_limit_ &&
+           HasHitsInLastHalf(lists, list_count_ - scanned_list_count_, context);
   }
 
   // Selects, in each order, as many further lists as have been scanned.
@@ -449,9 +484,7 @@ class ProbeRule {
   // Returns the model's part of k, by its share of the rows or, if that is
   // greater, of the sampled hits.
   uint32_t GetModelK(size_t model) const {
-    const uint64_t k = goal_.has_filter && IsFirstRound()
-                           ? goal_.k * kFilteredKFactor
-                           : goal_.k;
+    const uint64_t k = IsFirstRound() ? GetFirstK(goal_) : goal_.k;
     return std::max<uint64_t>(
         {1, k * models_[model].row_count / std::max<uint64_t>(row_count_, 1),
          k * CountHits(model, 0, models_[model].list_count) /
@@ -505,8 +538,7 @@ class ProbeRule {
   // Returns whether all matches of the filter cost less than ranking further.
   bool HasFewMatches() const {
     return goal_.has_filter && progress_.match_count > 0 &&
-           EstimateSelectivity(rankings_, models_, progress_) *
-                   static_cast<double>(list_count_) <=
+           selectivity_ * static_cast<double>(list_count_) <=
                kMaxFewMatchShare * static_cast<double>(scanned_list_count_);
   }
 
@@ -619,7 +651,7 @@ class ProbeRule {
   // limit of lists.
   bool SelectsByShard() const {
     return goal_.calibrated_shard_count > 0 && models_.size() == 1 &&
-           !goal_.has_filter && list_limit_ != SIZE_MAX &&
+           !is_thinned_ && list_limit_ != SIZE_MAX &&
            level_ >= kMinShardSelectionLevel && level_ <= kMaxEstimatedLevel;
   }
 
@@ -676,6 +708,11 @@ class ProbeRule {
   size_t depth_ = 0;
   size_t list_count_ = 0;
   uint64_t row_count_ = 0;  // Of all models.
+  double selectivity_ = 1;  // Of the scanned lists, if there are any.
+  bool has_neighbor_gap_ = false;
+  // Whether the scans have shown that a filter or removals exclude most of the
+  // nearest rows. Until then, a search probes as if all rows were present.
+  bool is_thinned_ = false;
   // Per model. Empty if a round has yielded fewer than k rows.
   std::vector<HitEstimate> estimates_;
   EffortLevel level_ = 0;
@@ -694,9 +731,8 @@ ScanMargins GetMinWideMargins(const ProbeGoal& goal, QueryType type) {
 }  // namespace
 
 bool ProbeGoal::AllowsNarrowMargins(QueryType type) const {
-  // Filters of one class differ too much for the mean of their audits. Under
-  // kDot, a few long rows can be most hits, and a sample misses them.
-  return GetMinWideMargins(*this, type) == ScanMargins{} && !has_filter &&
+  // Under kDot, a few long rows can be most hits, and a sample misses them.
+  return GetMinWideMargins(*this, type) == ScanMargins{} &&
          metric != Metric::kDot &&
          (levels.trial_level.has_value() || levels.IsAudited(GetClass(type)) ||
           (type == QueryType::kOrdinary &&
@@ -752,6 +788,7 @@ double ProbeGoal::ComputeCutoff(QueryType type,
 void ProbeProgress::MarkScanned(std::span<const uint32_t> ranks) {
   is_scanned.resize(std::max<size_t>(is_scanned.size(), ranks.back() + 1));
   for (const uint32_t rank : ranks) is_scanned[rank] = true;
+  ++round_count;
 }
 
 void ProbeProgress::RecordCandidates(std::span<const Candidate> candidates,
@@ -759,13 +796,16 @@ void ProbeProgress::RecordCandidates(std::span<const Candidate> candidates,
   evidence = SummarizeCandidates(candidates, k);
   sample_evidence.reset();
   sample_list_indexes.clear();
+  sample_distances.clear();
   if (!evidence.has_value()) return;
   const std::span sample =
       candidates.first(std::min<size_t>(candidates.size(), GetSampleSize(k)));
   sample_evidence = SummarizeCandidates(sample, sample.size());
   sample_list_indexes.reserve(sample.size());
+  sample_distances.reserve(sample.size());
   for (const Candidate& row : sample) {
     sample_list_indexes.push_back(row.list_index);
+    sample_distances.push_back(row.distance);
   }
   std::ranges::sort(sample_list_indexes);
 }
@@ -791,7 +831,7 @@ double EstimateSelectivity(std::span<const ListRanking> rankings,
 size_t ChooseRankingDepth(const ProbeGoal& goal, size_t typical_probe_count,
                           size_t list_count) {
   const auto depth =
-      static_cast<size_t>(kDepthPerProbe * GetProbeFactor(goal) *
+      static_cast<size_t>(kDepthPerProbe * GetProbeFactor(GetFirstK(goal)) *
                           static_cast<double>(typical_probe_count));
   return std::min(std::max(depth, kMinRankingDepth), list_count);
 }

@@ -38,7 +38,7 @@ struct ProbeGoal {
 
   // Returns the level of `type` before any scan.
   EffortLevel GetLevel(QueryType type) const {
-    return levels.GetLevel(GetClass(type), FindBucket(k), has_filter);
+    return levels.GetLevel(GetClass(type), FindBucket(k));
   }
 
   // Returns the margins of the level of `type`. They are narrower than their
@@ -78,7 +78,7 @@ uint32_t GetSampleSize(uint32_t k);
 
 // What the completed rounds of a query have scanned and found.
 struct ProbeProgress {
-  // Requires ascending `ranks`.
+  // Records a round. Requires ascending `ranks`.
   void MarkScanned(std::span<const uint32_t> ranks);
 
   // Takes the lowest candidates of all scanned lists, sorted by key.
@@ -94,12 +94,14 @@ struct ProbeProgress {
   // the Candidate::list_index of each, ascending.
   std::optional<ScanEvidence> sample_evidence;
   std::vector<uint32_t> sample_list_indexes;
+  std::vector<double> sample_distances;  // In any order.
   // Whether the scans have shown that hardly any row as near as the sample was
   // removed, although the collection may lack rows.
   bool has_intact_neighbors = false;
-  // Whether they have shown the opposite. Both are false if the workers cannot
-  // report removed rows.
+  // Whether they have shown the opposite. Both are false if they found hardly
+  // any, but merges may have dropped some.
   bool has_removed_neighbors = false;
+  uint32_t round_count = 0;
   QueryType query_type = QueryType::kOrdinary;  // That of the last decision.
 };
 

@@ -205,6 +205,120 @@ TEST(ProbeRuleTest, FurtherRoundInLimitedListsDistrustsTheCutoffAfterDeletes) {
   EXPECT_FALSE(distrusts_cutoff());
 }
 
+// Returns 50 hits in `list_id`, as if `absent_count` nearer rows did not exist.
+std::vector<Candidate> MakeHits(ListId list_id, double last_key,
+                                double absent_count) {
+  std::vector<Candidate> hits(kGoal.k);
+  for (size_t i = 0; i < hits.size(); ++i) {
+    const double rank = absent_count + static_cast<double>(i + 1);
+    const double key = last_key * std::pow(rank / (absent_count + 50), 0.1);
+    hits[i] = {key, key, /*id=*/i, list_id};
+  }
+  return hits;
+}
+
+// What the scans of a filtered search in limited lists find.
+struct FilteredScan {
+  double selectivity = 1;
+  double absent_count = 0;
+  // A fifth of the hits lie in the farthest scanned list before this rank.
+  size_t late_hit_rank_limit = 1;
+};
+
+struct FilteredSearch {
+  size_t list_count = 0;
+  size_t round_count = 0;
+  bool has_wide_margins = false;  // In every further round.
+};
+
+FilteredSearch RunLimitedSearch(const std::optional<FilteredScan>& filter) {
+  static const TestLists lists = MakeLimitedLists();
+  const size_t depth = lists.statistics.list_count;
+  static const ListRanking ranking = lists.Rank(depth);
+  ProbeGoal goal = MakeGoal(50, kNeutralLevel);
+  goal.has_filter = filter.has_value();
+  goal.calibrated_row_count = lists.statistics.row_count;
+  const FilteredScan scan = filter.value_or(FilteredScan{});
+  FilteredSearch search;
+  ProbeProgress progress;
+  while (true) {
+    const ProbeDecision decision =
+        DecideProbes({&ranking, 1}, {&lists.statistics, 1}, goal, progress);
+    if (decision.action == Action::kFinish) return search;
+    if (decision.action != Action::kScan) return {.list_count = depth};
+    if (++search.round_count > 1) {
+      search.has_wide_margins =
+          (search.round_count == 2 || search.has_wide_margins) &&
+          decision.distrusts_cutoff && decision.distrusts_narrow_margins;
+    }
+    search.list_count += decision.ranks.size();
+    progress.MarkScanned(decision.ranks);
+    progress.match_count =
+        std::lround(scan.selectivity * lists.statistics.GetMeanRowCount() *
+                    static_cast<double>(search.list_count));
+    std::vector<Candidate> hits =
+        MakeHits(ranking.list_ids[0], ranking.distances[20], scan.absent_count);
+    size_t late_rank =
+        std::min(scan.late_hit_rank_limit, progress.is_scanned.size()) - 1;
+    while (!progress.is_scanned[late_rank]) --late_rank;
+    for (Candidate& hit : std::span(hits).last(hits.size() / 5)) {
+      hit.list_index = ranking.list_ids[late_rank];
+    }
+    progress.RecordCandidates(hits, goal.k);
+  }
+}
+
+TEST(ProbeRuleTest, BroadFilterInLimitedListsCostsLittleMoreThanNoFilter) {
+  const FilteredSearch unfiltered = RunLimitedSearch(std::nullopt);
+  for (const double selectivity : {1.0, 0.6}) {
+    const FilteredSearch search = RunLimitedSearch(FilteredScan{selectivity});
+    EXPECT_GT(search.list_count, unfiltered.list_count);
+    EXPECT_LE(2 * search.list_count, 3 * unfiltered.list_count);
+    EXPECT_EQ(search.round_count, 1);
+  }
+}
+
+TEST(ProbeRuleTest, NarrowFilterInLimitedListsAddsABoundedRound) {
+  const size_t broad_count = RunLimitedSearch(FilteredScan{}).list_count;
+  for (const double selectivity : {0.2, 0.05}) {
+    const FilteredSearch search = RunLimitedSearch(FilteredScan{selectivity});
+    EXPECT_GT(search.list_count, broad_count);
+    EXPECT_LT(search.list_count, 3 * broad_count);
+    EXPECT_TRUE(search.has_wide_margins);
+  }
+}
+
+TEST(ProbeRuleTest, FilterOfTheNearestRowsExceedsTheLimitUntilTheHitsEnd) {
+  FilteredScan scan{.absent_count = 2000};
+  const FilteredSearch search = RunLimitedSearch(scan);
+  EXPECT_GT(search.list_count, RunLimitedSearch(FilteredScan{}).list_count);
+  EXPECT_LT(search.list_count, 200);
+  EXPECT_TRUE(search.has_wide_margins);
+
+  scan.late_hit_rank_limit = 400;
+  EXPECT_THAT(RunLimitedSearch(scan).list_count,
+              testing::AllOf(testing::Ge(800), testing::Lt(2400)));
+}
+
+TEST(ProbeRuleTest, GapBeforeTheHitsAddsTheNearListsThatWereSkipped) {
+  constexpr uint32_t kScannedListCount = 200;
+  const TestLists lists = MakeLimitedLists();
+  ProbeGoal goal = MakeGoal(50, kNeutralLevel);
+  goal.has_filter = true;
+  goal.calibrated_row_count = lists.statistics.row_count;
+  const ListRanking ranking = lists.Rank(lists.statistics.list_count);
+  std::vector<uint32_t> ranks(kScannedListCount);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  ranks.erase(ranks.begin() + 3);
+  ProbeProgress progress{.match_count = lists.statistics.row_count};
+  progress.MarkScanned(ranks);
+  progress.RecordCandidates(MakeHits(ranking.list_ids[0], ranking.distances[20],
+                                     /*absent_count=*/2000),
+                            goal.k);
+  EXPECT_THAT(lists.Decide(goal, progress, lists.statistics.list_count).ranks,
+              testing::Contains(3));
+}
+
 TEST(ProbeRuleTest, SelectsTheShardsThatYieldTheMostHitsIfCalibratedSo) {
   constexpr size_t kDepth = 1024;
   constexpr ListId kListsPerShard = 8;
@@ -290,7 +404,7 @@ TEST(ProbeRuleTest, MeasuredPruningReplacesTheMarginsOfVeryLargeCollections) {
   EXPECT_EQ(goal.GetMargins(QueryType::kCentral), central_margins);
   goal.pruning->cutoff_increase = kWidestPruning.cutoff_increase;
   EXPECT_EQ(compute_multiple(), ScanMargins{}.cutoff);
-  goal.has_filter = true;
+  goal.metric = Metric::kDot;
   EXPECT_EQ(goal.GetMargins(QueryType::kOrdinary), (ScanMargins{1.25, 1, 1}));
 }
 
@@ -312,7 +426,10 @@ TEST(ProbeRuleTest, WidensUntilKRowsAreFound) {
   ProbeGoal filtered = kGoal;
   filtered.has_filter = true;
   EXPECT_EQ(lists.Decide(filtered, MakeProgress(2, std::nullopt)),
-            (ProbeDecision{Action::kScan, {2, 3, 4, 5, 6, 7}}));
+            (ProbeDecision{.action = Action::kScan,
+                           .ranks = {2, 3, 4, 5, 6, 7},
+                           .distrusts_cutoff = true,
+                           .distrusts_narrow_margins = true}));
   EXPECT_EQ(lists.Decide(kGoal, MakeProgress(20, std::nullopt), 32),
             (ProbeDecision{.action = Action::kRankDeeper, .depth = 128}));
   EXPECT_EQ(lists.Decide(kGoal, MakeProgress(128, std::nullopt)).action,
@@ -504,6 +621,35 @@ TEST(ProbeRuleTest, RemovedNeighborsWidenAnUnauditedQueryOfALargeCollection) {
             finish);
 }
 
+TEST(ProbeRuleTest, GapBeforeTheHitsWidensAQueryWithoutReportsOfRemovedRows) {
+  TestLists lists;
+  lists.statistics.row_count = 1'000'000;
+  const ListRanking ranking = lists.Rank(kListCount);
+  for (const bool is_audited : {false, true}) {
+    SCOPED_TRACE(is_audited);
+    ProbeGoal goal{.k = 50,
+                   .may_lack_rows = true,
+                   .calibrated_row_count = lists.statistics.row_count,
+                   .permitted_miss = 0.05,
+                   .levels = {.trial_level = 8, .assumes_audits = is_audited}};
+    const auto decide = [&](double absent_count) {
+      ProbeProgress progress;
+      progress.MarkScanned(lists.Decide(goal).ranks);
+      progress.RecordCandidates(
+          MakeHits(ranking.list_ids[0], ranking.distances[2], absent_count),
+          goal.k);
+      return lists.Decide(goal, progress);
+    };
+    EXPECT_EQ(decide(0), ProbeDecision{});
+    const ProbeDecision decision = decide(400);
+    EXPECT_EQ(decision.action, Action::kScan);
+    EXPECT_TRUE(decision.distrusts_cutoff);
+    EXPECT_TRUE(decision.distrusts_narrow_margins);
+    goal.may_lack_rows = false;
+    EXPECT_FALSE(decide(400).distrusts_narrow_margins);
+  }
+}
+
 TEST(ProbeRuleTest, CentralQueryScansTheNearestLists) {
   const std::vector<uint32_t> ranks =
       TestLists()
@@ -631,9 +777,6 @@ TEST(ProbeGoalTest, CutoffWidensWithTheLevelAndEndsWhereMarginsMustBeSafe) {
   EXPECT_EQ(compute_cutoff(MakeGoal(50, kMaxEstimatedLevel + 1)), kNoCutoff);
   EXPECT_EQ(compute_cutoff(kGoal, QueryType::kUnusual), kNoCutoff);
   EXPECT_EQ(compute_cutoff(kGoal, QueryType::kOrdinary, 1000), kNoCutoff);
-  ProbeGoal filtered = kGoal;
-  filtered.has_filter = true;
-  EXPECT_EQ(compute_cutoff(filtered), kNoCutoff);
   ProbeGoal dot = kGoal;
   dot.metric = Metric::kDot;
   EXPECT_EQ(compute_cutoff(dot), kNoCutoff);
