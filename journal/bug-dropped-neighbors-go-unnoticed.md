@@ -1,14 +1,14 @@
 # Deleted neighbors lowered the recall once compaction had dropped rows
 
-**Found by** the measurements of [an earlier fix](bug-removed-neighbors-in-large-collections.md), which had 0.86 on text embeddings.
+**Found by** the measurements of [an earlier fix](bug-removed-neighbors-in-large-collections.md). A model-run test of clients' histories showed that 600 deleted rows per query also lower it without a compaction.
 
-**Symptom.** Of 1,100,000 `catalog` rows of 64 dimensions, the nearest 400 of each of 200 queries were deleted and compacted away. Their recall@10 was 0.930 and their recall@50 0.912.
+**Symptom.** Of 1,250,000 `embedding` rows of 128 dimensions, the nearest 600 of each of 200 queries were deleted and compacted away. Their recall@10 was 0.889 and their recall@50 0.877.
+With 1,050,000 rows and no compaction, they had 0.943 and 0.931.
 
-**Cause.** From a million rows, only the workers' reports of removed rows widened a search, and a dropped row cannot be reported.
+**Cause.** From a million rows, only the workers' reports of removed rows widened a search, and a dropped row cannot be reported. Their three levels were also too few for a large gap.
 
-**Fix.** A search also widens if [the distances of its hits show a gap](thinned-neighbors.md), in audited classes too. The same queries then had 0.978 and 0.977.
-We did not repeat the case of 0.86: our text embeddings were fewer than a million after the compaction, and had 0.966 without the fix.
+**Fix.** A search also widens if [the distances of its hits show a gap](thinned-neighbors.md), in audited classes too. The first case then had 0.977 and 0.983, and the second 0.969 and 0.982.
 
-**Cost.** Those queries scan 117 instead of 105 lists, and repeat their first round. 400 other queries scanned 39.7 lists before and after.
+**Cost.** At `k` = 50, the queries of the first case scan 440 instead of 129 lists, in further rounds. 400 other queries scanned 92.5 instead of 92.4 lists, and at `k` = 10, 77.5 instead of 73.9.
 
-**Tests.** `NeighborGapTest`, and `ProbeRuleTest.GapBeforeTheHitsWidensAQueryWithoutReportsOfRemovedRows`.
+**Tests.** `NeighborGapTest`, and the tests `ProbeRuleTest.GapBeforeTheHits*`.

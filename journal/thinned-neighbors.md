@@ -25,7 +25,7 @@ search with a gap, unless the workers have shown that no near row was removed. A
 - gets three further levels: with a gap always, and otherwise until its class is audited;
 - has the limit of the rows that its hits span;
 - repeats its first round with the default margins and no cutoff, and adds the nearest lists that it skipped;
-- doubles its lists beyond the limit while their farther half holds over half of the permitted miss.
+- doubles its lists while their farther half holds over half of the permitted miss: beyond the limit, and with a gap from a million rows.
 
 ## Measurements
 
@@ -44,10 +44,22 @@ The first collection is `embedding`, 4M × 64 in 4,096 lists, with the limit for
 | All but the nearest 400 | 0.988, 675 | 0.978, 515 | 0.990, 703 | 0.973, 333 | 0.964, 213 |
 | All but the nearest 2,000 | 0.983, 956 | 0.978, 995 | 0.985, 1,070 | 0.966, 402 | 0.961, 317 |
 
-The last column predates the addition of skipped lists. The least recall@10 was 0.968. With every class counted as audited, the least recall of the first and the third collection was 0.958.
+The last column predates the addition of skipped lists, and the doubling without a limit. The least recall@10 was 0.968. With every class counted as audited, the least recall of the first and the third collection was 0.958.
 
 **Failed attempt.** A thinned search at first only continued from the lists that it had. With shards, those already exceeded the limit, so the near lists of skipped shards stayed unscanned and the farther half looked empty.
 The last two filters had 0.950 and 0.945.
+
+**Wrong guess:** that the estimate suffices behind a gap where there is no limit. On `embedding`, 1,250,000 × 128, it did not:
+
+| Behind a gap | Filter of the nearest 2,000 | Nearest 600 deleted |
+|---|---|---|
+| Before all of this | 0.958, 415 | 0.946, 186 |
+| Three further levels | 0.941, 308 | 0.952, 191 |
+| The same without the tolerance of later rounds | 0.940, 301 | 0.952, 191 |
+| Six further levels | 0.962, 400 | 0.971, 258 |
+| **Three, and doubling by the farther half** | 0.984, 648 | 0.983, 443 |
+
+Six levels are cheaper here, but no count of levels suits every size of gap.
 
 ## What remains
 

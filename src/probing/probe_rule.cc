@@ -465,9 +465,10 @@ class ProbeRule {
       }
       if (NeedsMoreLists(lists, context)) return true;
     }
-    // No calibration has measured the limit for such a search. `lists` are in
-    // the order of their distances.
-    return is_thinned_ && scanned_list_count_ >= list_limit_ &&
+    // No calibration has measured the limit or the estimate for such a search.
+    // `lists` are in the order of their distances.
+    return ((is_thinned_ && scanned_list_count_ >= list_limit_) ||
+            (has_neighbor_gap_ && row_count_ >= kMaxHeadroomRowCount)) &&
            HasHitsInLastHalf(lists, list_count_ - scanned_list_count_, context);
   }
 

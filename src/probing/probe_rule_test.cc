@@ -650,6 +650,27 @@ TEST(ProbeRuleTest, GapBeforeTheHitsWidensAQueryWithoutReportsOfRemovedRows) {
   }
 }
 
+TEST(ProbeRuleTest, GapBeforeTheHitsContinuesWhileTheFartherListsHoldHits) {
+  constexpr size_t kScannedListCount = 100;
+  TestLists lists;
+  lists.statistics.row_count = 1'000'000;
+  const ListRanking ranking = lists.Rank(kListCount);
+  ProbeGoal goal = MakeGoal(50, /*level=*/0);
+  goal.may_lack_rows = true;
+  const auto decide = [&](size_t late_hit_count) {
+    std::vector<Candidate> hits = MakeHits(
+        ranking.list_ids[0], ranking.distances[2], /*absent_count=*/600);
+    for (Candidate& hit : std::span(hits).last(late_hit_count)) {
+      hit.list_index = ranking.list_ids[kScannedListCount - 1];
+    }
+    ProbeProgress progress = MakeProgress(kScannedListCount, std::nullopt);
+    progress.RecordCandidates(hits, goal.k);
+    return lists.Decide(goal, progress).action;
+  };
+  EXPECT_EQ(decide(1), Action::kFinish);
+  EXPECT_EQ(decide(2), Action::kScan);
+}
+
 TEST(ProbeRuleTest, CentralQueryScansTheNearestLists) {
   const std::vector<uint32_t> ranks =
       TestLists()
