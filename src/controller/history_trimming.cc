@@ -10,6 +10,7 @@
 #include "controller/steps/record_step.h"
 #include "controller/steps/transaction.h"
 #include "controller/steps/worker_calls.h"
+#include "metadata/import_edits.h"
 #include "metadata/manifest.h"
 #include "metadata/snapshot_memory.h"
 #include "metadata/state_limits.h"
@@ -90,6 +91,25 @@ Task<absl::Status> EndBlockingTransaction(Term& term, LogIndex transaction_id) {
             GetMaxChangeCount(*term.GetManifest())))));
   }
   co_return co_await AbortTransaction(term, transaction_id);
+}
+
+// Requires that `manifest` has an import with a record.
+Task<absl::Status> SpillOldestWrites(Term& term,
+                                     const proto::Manifest& manifest,
+                                     HistoryKind kind, bool is_urgent) {
+  const auto get_spilled_index = [&](const proto::Job& job) {
+    if (!job.has_import_record()) return HistoryRetention::kUnneeded;
+    return kind == HistoryKind::kEdit ? GetSpilledEditIndex(job)
+                                    : job.import_record().spilled_index();
+  };
+  const LogIndex job_id =
+      std::ranges::min_element(manifest.jobs(), {}, get_spilled_index)
+          ->job_id();
+  // An attempt that cannot succeed would still add two log entries.
+  SIVF_CO_RETURN_IF_ERROR(
+      SelectWorkers({.term = term, .allows_fewer_workers = is_urgent})
+          .status());
+  co_return co_await SpillWrites(term, job_id, kind, is_urgent);
 }
 
 }  // namespace
@@ -212,25 +232,26 @@ Task<absl::Status> ChangeFolder::operator()(Term& term) {
 
 Task<absl::Status> SpillNextImportRecord(Term& term) {
   const Snapshot snapshot = term.GetCollection()->GetLatestSnapshot();
-  // The import that holds back the history the most.
-  const LogIndex spilled_index =
-      HistoryRetention(snapshot.manifest).import_index;
-  if (snapshot.changes.CountChanges(spilled_index) <=
-      GetMaxChangeCount(*snapshot.manifest) / kSpillDivisor) {
-    co_return absl::OkStatus();
+  const proto::Manifest& manifest = *snapshot.manifest;
+  // Serves the imports that hold back each history the most.
+  const HistoryRetention retention(snapshot.manifest);
+  absl::Status status;
+  if (snapshot.changes.CountChanges(retention.import_index) >
+      GetMaxChangeCount(manifest) / kSpillDivisor) {
+    status =
+        co_await SpillOldestWrites(term, manifest, HistoryKind::kChange,
+                                   IsOverdue(snapshot, retention.import_index));
   }
-  const LogIndex job_id =
-      std::ranges::find(snapshot.manifest->jobs(), spilled_index,
-                        [](const proto::Job& job) {
-                          return job.import_record().spilled_index();
-                        })
-          ->job_id();
-  // An attempt that cannot succeed would still add two log entries.
-  const bool is_urgent = IsOverdue(snapshot, spilled_index);
-  SIVF_CO_RETURN_IF_ERROR(
-      SelectWorkers({.term = term, .allows_fewer_workers = is_urgent})
-          .status());
-  co_return co_await SpillWrites(term, job_id, is_urgent);
+  const EditLoad load =
+      snapshot.edits.GetLoadAfter(retention.import_edit_index);
+  if (load.Exceeds(GetEditSpillLoad(manifest))) {
+    status.Update(co_await SpillOldestWrites(
+        term, manifest, HistoryKind::kEdit,
+        AreEditsOverdue(snapshot, retention.import_edit_index) ||
+            load.filter_weight >
+                GetMaxUnspilledLoad(manifest).filter_weight / 2));
+  }
+  co_return status;
 }
 
 }  // namespace sivf

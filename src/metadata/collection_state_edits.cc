@@ -52,11 +52,10 @@ EditLoad GetRemainingLoad(const EditLoad& limit, const proto::RowEdit& edit) {
                             : UINT64_MAX};
 }
 
-// Returns the greatest load since an import's rank that leaves room for `edit`.
+// Returns the greatest unspilled load of an import that leaves room for `edit`.
 EditLoad GetMaxImportLoad(const proto::Manifest& manifest,
                           const proto::RowEdit& edit) {
-  return GetRemainingLoad({GetMaxEditBytes(manifest), kMaxImportFilterWeight},
-                          edit);
+  return GetRemainingLoad(GetMaxUnspilledLoad(manifest), edit);
 }
 
 // Returns the tail rows that `edit` may change, each with its patch.
@@ -145,6 +144,7 @@ absl::StatusOr<std::vector<RowId>> CollectionState::FindSupersededIds(
   for (const proto::Job& job : manifest_->jobs()) {
     if (!MayImportReplaceStoredRows(job)) continue;
     min_index = std::max({min_index, job.job_id(), retention_.GetMinIndex(),
+                          retention_.GetMinEditIndex(),
                           job.import_record().publication_index(),
                           index_ - (index_ % kForcedRecoveryIndexGap)});
   }

@@ -135,6 +135,26 @@ TEST_F(CollectionEditsTest, FailsAnImportInsteadOfTheWritesAtTheLimit) {
   EXPECT_TRUE(state_->GetSnapshot().edits.IsEmpty());
 }
 
+TEST_F(CollectionEditsTest, SpillReleasesEditsAndRefusesSegmentsThatNeedThem) {
+  const LogIndex job_id = SubmitImport();
+  ASSERT_OK(Apply(absl::StrFormat("commit_import { job_id: %d }", job_id)));
+  ASSERT_OK(UpdateRow(1, MakePrice(1)));
+  const std::string spill = absl::StrFormat(
+      "extend_import_record { job_id: %d files { file { owner_id: %d } "
+      "previous_edit_index: %d last_edit_index: %d } }",
+      job_id, job_id, job_id, index_);
+  ASSERT_OK(UpdateRow(1, MakePrice(2)));
+  ASSERT_OK(Apply(spill));
+  EXPECT_EQ(state_->GetSnapshot().edits.GetEditsAfter(0).size(), 1);
+
+  ASSERT_OK(Apply("begin_transaction { lock_tail: true }"));
+  EXPECT_THAT(Apply(absl::StrFormat(
+                  "commit_transactions { job_id: %d transaction_ids: %d "
+                  "added_segments { edit_index: %d } }",
+                  job_id, index_, job_id)),
+              IsError(absl::StatusCode::kAborted, "are spilled"));
+}
+
 TEST_F(CollectionEditsTest, RequiresCurrentMatchesForADeleteBesideAnImport) {
   UpsertRow(1, 10);
   UpsertRow(2, 20);

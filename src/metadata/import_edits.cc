@@ -109,10 +109,34 @@ void DiscardRecordFiles(const proto::ExtendImportRecord& command,
                              record.files_size());
 }
 
+// `record` is that of `job`.
+absl::Status AddRecordFile(proto::ImportRecordFile file, const proto::Job& job,
+                           LogIndex index, proto::ImportRecord& record) {
+  if (file.last_edit_index() != 0) {
+    if (file.previous_edit_index() != GetSpilledEditIndex(job) ||
+        file.last_edit_index() < file.previous_edit_index() ||
+        file.last_edit_index() >= index) {
+      return absl::AbortedError(absl::StrFormat(
+          "the file has the edits (%d, %d], expected a range from %d",
+          file.previous_edit_index(), file.last_edit_index(),
+          GetSpilledEditIndex(job)));
+    }
+    record.set_spilled_edit_index(file.last_edit_index());
+    *record.mutable_edit_summary() = file.edit_summary();
+    file.clear_edit_summary();
+  }
+  *record.add_files() = std::move(file);
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 LogIndex GetRankIndex(const proto::Job& job) {
   return job.rank_index() != 0 ? job.rank_index() : job.job_id();
+}
+
+LogIndex GetSpilledEditIndex(const proto::Job& job) {
+  return std::max(GetRankIndex(job), job.import_record().spilled_edit_index());
 }
 
 absl::StatusOr<const proto::ImportRecord*> GetImportRecord(
@@ -174,13 +198,16 @@ absl::Status ExtendImportRecord(const proto::ExtendImportRecord& command,
     }
     record.set_spilled_index(command.last_index());
   }
-  record.mutable_files()->MergeFrom(command.files());
+  for (const proto::ImportRecordFile& file : command.files()) {
+    SIVF_RETURN_IF_ERROR(AddRecordFile(
+        file, *FindJob(manifest, command.job_id()), index, record));
+  }
   const uint64_t max_count = GetStateLimits(manifest).max_record_file_count();
   // A restoring collection refuses further writes instead.
   if (std::cmp_greater(record.files_size(), max_count) &&
       !HasRestoreRecord(manifest, *FindJob(manifest, command.job_id()))) {
     FailImport(command.job_id(),
-               absl::StrFormat("their IDs fill %d files, expected at most %d",
+               absl::StrFormat("their record has %d files, expected at most %d",
                                record.files_size(), max_count),
                index, manifest);
   }
@@ -299,10 +326,11 @@ void FailImportsBeforeEdits(const EditSnapshot& edits, const EditLoad& max_load,
                             LogIndex index, proto::Manifest& manifest) {
   for (const LogIndex job_id : ListEarlierImports(manifest, index)) {
     const EditLoad load =
-        edits.GetLoadAfter(GetRankIndex(*FindJob(manifest, job_id)));
+        edits.GetLoadAfter(GetSpilledEditIndex(*FindJob(manifest, job_id)));
     if (!load.Exceeds(max_load)) continue;
     FailImport(job_id,
-               "the history has no room for more updates or writes by filter",
+               "the history has no room for more updates or writes by filter "
+               "that are not in files yet",
                index, manifest);
   }
 }

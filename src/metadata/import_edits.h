@@ -1,9 +1,9 @@
 // The records that make an import rank as of the creation of its job.
 //
 // A record holds everything that ranks above an unpublished import: the later
-// writes, in the change history and then in files, and the IDs of the later
-// imports that were published first. An import whose record cannot be kept
-// complete fails; for restores, see restore_edits.h. After an error the
+// writes, in the change or edit history and then in files, and the IDs of the
+// later imports that were published first. An import whose record cannot be
+// kept complete fails; for restores, see restore_edits.h. After an error the
 // manifest is unspecified, so callers edit a copy.
 
 #pragma once
@@ -24,6 +24,10 @@ inline constexpr size_t kMaxIdsPerRecordFile = 1'000'000;
 
 // Returns the index after which writes supersede the rows of the import `job`.
 LogIndex GetRankIndex(const proto::Job& job);
+
+// Returns the index after which the edits for the import `job` are in the edit
+// history instead of the files of its record.
+LogIndex GetSpilledEditIndex(const proto::Job& job);
 
 // Returns the record of the import `job_id`, or Aborted if it has none.
 absl::StatusOr<const proto::ImportRecord*> GetImportRecord(
@@ -58,7 +62,7 @@ void FailUnspilledImports(const ChangeSnapshot& changes, LogIndex index,
 // which was stored before its creation.
 bool MayImportReplaceStoredRows(const proto::Job& job);
 
-// Fails the imports after whose creation `edits` exceed `max_load`.
+// Fails the imports whose unspilled `edits` exceed `max_load`.
 void FailImportsBeforeEdits(const EditSnapshot& edits, const EditLoad& max_load,
                             LogIndex index, proto::Manifest& manifest);
 

@@ -1,9 +1,11 @@
 #include "metadata/import_replay.h"
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
@@ -21,9 +23,11 @@ using NameSet = absl::flat_hash_set<std::string_view>;
 // the row was read after that prefix, the replay must leave it unchanged.
 class RowReplay {
  public:
-  // `record` must outlive this.
-  explicit RowReplay(std::string_view record)
-      : original_(record), replayed_(record) {}
+  // `record` must outlive this. If `omits_edits`, the replay lacks the first
+  // edits, and so its result is unknown.
+  RowReplay(std::string_view record, bool omits_edits) : original_(record) {
+    if (!omits_edits) replayed_ = record;
+  }
 
   // `tested_fields` are those of the earlier filters.
   void ReplayUpdate(std::string_view patch, const NameSet& tested_fields) {
@@ -76,7 +80,7 @@ class RowReplay {
   }
 
   std::string_view original_;
-  std::optional<std::string> replayed_;  // Absent once it is deleted.
+  std::optional<std::string> replayed_;  // Absent if deleted or unknown.
   // Their values show that the row was not read after this prefix.
   NameSet outdated_fields_;
   // A field whose value an update has set after a filter tested it.
@@ -94,15 +98,39 @@ bool HasOneAttribute(std::string_view patch) {
   return TakeAttribute(patch).has_value() && patch.empty();
 }
 
+// A row that has the only new value keeps it, whether or not it matches. Any
+// other update by filter follows the test of its own filter.
+bool IsTestedBeforeUpdate(const proto::RowEdit& edit) {
+  return IsDeleteByFilter(edit) || !HasOneAttribute(edit.patches(0));
+}
+
+absl::Status MakeConflictError(std::string_view field,
+                               std::string_view update) {
+  return absl::AlreadyExistsError(absl::StrFormat(
+      "since the import was opened, a write by filter has tested the attribute "
+      "'%s', and an update has then set %s matched; open a new import, read "
+      "its "
+      "source again, and meanwhile write by ids instead of such filters",
+      field, update));
+}
+
 absl::Status CheckRow(RowId id, const RowReplay& row) {
   const std::optional<std::string_view> field = row.FindConflict();
   if (!field.has_value()) return absl::OkStatus();
-  return absl::AlreadyExistsError(absl::StrFormat(
-      "since the import was opened, a write by filter has tested the attribute "
-      "'%s', and an update has then set the value that row %d has, so it is "
-      "unknown whether that row matched; open a new import, read its source "
-      "again, and meanwhile write by ids instead of such filters",
-      *field, id));
+  return MakeConflictError(
+      *field,
+      absl::StrFormat(
+          "the value that row %d has, so it is unknown whether that row", id));
+}
+
+std::optional<std::string_view> FindUpdatedField(const proto::RowEdit& edit,
+                                                 const NameSet& fields) {
+  for (std::string_view patch : edit.patches()) {
+    while (const std::optional<Attribute> attribute = TakeAttribute(patch)) {
+      if (fields.contains(attribute->name)) return attribute->name;
+    }
+  }
+  return std::nullopt;
 }
 
 using RowReplays = absl::flat_hash_map<RowId, RowReplay>;
@@ -112,10 +140,7 @@ absl::Status ReplayFilterEdit(const proto::RowEdit& edit,
                               NameSet& tested_fields, RowReplays& rows) {
   std::optional<std::string_view> patch;
   if (!IsDeleteByFilter(edit)) patch = edit.patches(0);
-  // A row that has the only new value keeps it, whether or not it matches.
-  if (!HasOneAttribute(patch.value_or(""))) {
-    AddFilterFields(edit.filter(), tested_fields);
-  }
+  if (IsTestedBeforeUpdate(edit)) AddFilterFields(edit.filter(), tested_fields);
   const RecordMatcher matcher(edit.filter());
   for (auto& [id, row] : rows) {
     row.ReplayFilter(matcher, patch, tested_fields);
@@ -130,23 +155,34 @@ absl::Status ReplayFilterEdit(const proto::RowEdit& edit,
 absl::Status CheckEditsAreReplayable(const proto::Job& job,
                                      const EditSnapshot& edits,
                                      const proto::Rows& rows) {
-  const LogIndex rank_index = GetRankIndex(job);
+  const LogIndex first_index = GetSpilledEditIndex(job);
   const LogIndex last_index =
       job.rows_precede_job() ? job.job_id() : UINT64_MAX;
   const bool rows_precede_rank =
       !job.restore_token().empty() && !job.rows_precede_job();
-  if (!job.has_import_record() || rows_precede_rank ||
-      edits.GetLoadAfter(rank_index).filter_weight ==
-          edits.GetLoadAfter(last_index).filter_weight) {
+  if (!job.has_import_record() || rows_precede_rank) return absl::OkStatus();
+  const proto::EditSummary& spilled = job.import_record().edit_summary();
+  if (spilled.ambiguous_index() != 0 &&
+      spilled.ambiguous_index() <= last_index) {
+    return MakeConflictError(spilled.ambiguous_field(),
+                             "that attribute, so it is unknown which rows");
+  }
+  if (first_index >= last_index ||
+      (spilled.tested_fields().empty() &&
+       edits.GetLoadAfter(first_index).filter_weight ==
+           edits.GetLoadAfter(last_index).filter_weight)) {
     return absl::OkStatus();
   }
   RowReplays replays;
   for (int i = 0; i < rows.ids_size(); ++i) {
-    replays.insert_or_assign(rows.ids(i), RowReplay(GetAttributeRecord(
-                                              rows.attribute_records(), i)));
+    replays.insert_or_assign(
+        rows.ids(i),
+        RowReplay(GetAttributeRecord(rows.attribute_records(), i),
+                  /*omits_edits=*/first_index != GetRankIndex(job)));
   }
-  NameSet tested_fields;
-  for (const LoggedEdit& logged : edits.GetEditsAfter(rank_index)) {
+  NameSet tested_fields(spilled.tested_fields().begin(),
+                        spilled.tested_fields().end());
+  for (const LoggedEdit& logged : edits.GetEditsAfter(first_index)) {
     if (logged.index > last_index) break;
     const proto::RowEdit& edit = *logged.edit;
     if (edit.has_filter()) {
@@ -160,6 +196,28 @@ absl::Status CheckEditsAreReplayable(const proto::Job& job,
     }
   }
   return absl::OkStatus();
+}
+
+proto::EditSummary ExtendEditSummary(proto::EditSummary summary,
+                                     std::span<const LoggedEdit> edits) {
+  NameSet fields(summary.tested_fields().begin(),
+                 summary.tested_fields().end());
+  for (const LoggedEdit& logged : edits) {
+    if (summary.ambiguous_index() != 0) break;
+    const proto::RowEdit& edit = *logged.edit;
+    if (edit.has_filter() && IsTestedBeforeUpdate(edit)) {
+      AddFilterFields(edit.filter(), fields);
+    }
+    if (const auto field = FindUpdatedField(edit, fields)) {
+      summary.set_ambiguous_index(logged.index);
+      summary.set_ambiguous_field(std::string(*field));
+    }
+    if (edit.has_filter()) AddFilterFields(edit.filter(), fields);
+  }
+  std::vector<std::string> names(fields.begin(), fields.end());
+  std::ranges::sort(names);
+  summary.mutable_tested_fields()->Assign(names.begin(), names.end());
+  return summary;
 }
 
 }  // namespace sivf

@@ -3,6 +3,8 @@
 
 #pragma once
 
+#include <span>
+
 #include "base/status.h"
 #include "metadata/edit_history.h"
 #include "sivf/manifest.pb.h"
@@ -17,9 +19,14 @@ namespace sivf {
 // `rows_precede_job`, or else before the end of `edits`. A restore without
 // that flag has the backup that started its record, whose rows precede its
 // rank. If a write by filter is in that range, this costs as much as applying
-// the range to `rows`, and otherwise logarithmic time.
+// the range to `rows`, and otherwise logarithmic time. Of spilled edits it
+// knows only the summary, so it refuses more rows then.
 absl::Status CheckEditsAreReplayable(const proto::Job& job,
                                      const EditSnapshot& edits,
                                      const proto::Rows& rows);
+
+// Returns `summary` with the later `edits`.
+proto::EditSummary ExtendEditSummary(proto::EditSummary summary,
+                                     std::span<const LoggedEdit> edits);
 
 }  // namespace sivf

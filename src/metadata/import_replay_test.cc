@@ -153,9 +153,35 @@ struct ReplayCounts {
   uint64_t wrong_count = 0;
 };
 
+// Returns a job whose record has the first `count` of `edits`, one per file.
+proto::Job MakeSpilledJob(const EditSnapshot& edits, size_t count) {
+  proto::Job job = MakeJob();
+  proto::ImportRecord& record = *job.mutable_import_record();
+  for (const LoggedEdit& logged : edits.GetEditsAfter(kJobId).first(count)) {
+    record.set_spilled_edit_index(logged.index);
+    *record.mutable_edit_summary() =
+        ExtendEditSummary(record.edit_summary(), {&logged, 1});
+  }
+  return job;
+}
+
+TEST(ImportReplayTest, SpilledEditsRefuseRowsOnlyAfterAnUpdateOfATestedField) {
+  const std::vector edits = {MakeFilterEdit(MakeEquality("a", 0)),
+                             MakeUpdate(1, {{"b", int64_t{0}}}),
+                             MakeUpdate(2, {{"a", int64_t{0}}})};
+  EXPECT_OK(CheckRow(0, edits, MakeSpilledJob(MakeSnapshot(edits), 2)));
+  proto::Job job = MakeSpilledJob(MakeSnapshot(edits), 3);
+  EXPECT_THAT(CheckRow(0, edits, job),
+              IsError(absl::StatusCode::kAlreadyExists, "the attribute 'a'"));
+  job.set_job_id(kJobId + 2);
+  job.set_rows_precede_job(true);
+  EXPECT_OK(CheckRow(0, edits, job));
+}
+
 // Reads each row after each prefix of `edits`, and replays all of them on it.
 void CheckReplays(std::vector<proto::RowEdit> edits, ReplayCounts& counts) {
   const EditSnapshot all = MakeSnapshot(edits);
+  const size_t edit_count = edits.size();
   for (; !edits.empty(); edits.pop_back()) {
     const EditSnapshot prefix = MakeSnapshot(edits);
     for (RowId id = 0; id < kRowCount; ++id) {
@@ -169,6 +195,11 @@ void CheckReplays(std::vector<proto::RowEdit> edits, ReplayCounts& counts) {
           CheckEditsAreReplayable(MakeJob(), all, part).ok();
       ASSERT_TRUE(is_right || !is_accepted)
           << "id=" << id << " prefix_size=" << edits.size();
+      for (size_t count = 1; !is_accepted && count <= edit_count; ++count) {
+        ASSERT_FALSE(
+            CheckEditsAreReplayable(MakeSpilledJob(all, count), all, part).ok())
+            << "id=" << id << " spilled_count=" << count;
+      }
       ++(is_accepted ? counts.accepted_count : counts.refused_count);
       counts.wrong_count += is_right ? 0 : 1;
     }

@@ -228,6 +228,14 @@ absl::Status PublishJob(const proto::CommitTransactions& commit, LogIndex index,
                           transaction_id, (*job)->attempt_index(), job_id));
     }
   }
+  const LogIndex spilled_index = (*job)->import_record().spilled_edit_index();
+  for (const proto::SegmentInfo& segment : commit.added_segments()) {
+    if (segment.edit_index() != 0 && segment.edit_index() < spilled_index) {
+      return absl::AbortedError(absl::StrFormat(
+          "a segment has the edit_index %d, but the edits up to %d are spilled",
+          segment.edit_index(), spilled_index));
+    }
+  }
   (*job)->set_is_published(true);
   (*job)->clear_import_record();
   return absl::OkStatus();

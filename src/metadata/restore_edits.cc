@@ -1,7 +1,6 @@
 #include "metadata/restore_edits.h"
 
 #include <algorithm>
-#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -126,11 +125,15 @@ absl::Status StartFirstAttempt(const proto::SubmitJob& command,
   return absl::OkStatus();
 }
 
-absl::Status MakeFullRecordError(std::string_view cause) {
+absl::Status CheckRecordFileCount(const proto::ImportRecord& record,
+                                  const proto::StateLimits& limits) {
+  if (std::cmp_less(record.files_size(), limits.max_record_file_count())) {
+    return absl::OkStatus();
+  }
   return absl::ResourceExhaustedError(absl::StrFormat(
-      "the collection is being restored, and its record of writes %s; retry "
-      "once a restore is published or abandoned",
-      cause));
+      "the collection is being restored, and its record of writes has %d "
+      "files, the maximum; retry once a restore is published or abandoned",
+      record.files_size()));
 }
 
 }  // namespace
@@ -273,11 +276,7 @@ absl::Status CheckRestoreRecordChanges(const proto::Manifest& manifest,
   for (const proto::Job& job : manifest.jobs()) {
     if (!HasRestoreRecord(manifest, job)) continue;
     const proto::ImportRecord& record = job.import_record();
-    if (std::cmp_greater_equal(record.files_size(),
-                               limits.max_record_file_count())) {
-      return MakeFullRecordError(
-          absl::StrFormat("has %d files, the maximum", record.files_size()));
-    }
+    SIVF_RETURN_IF_ERROR(CheckRecordFileCount(record, limits));
     const size_t change_count = changes.CountChanges(record.spilled_index());
     if (change_count >= limits.max_change_count()) {
       return absl::ResourceExhaustedError(absl::StrFormat(
@@ -293,13 +292,19 @@ absl::Status CheckRestoreRecordChanges(const proto::Manifest& manifest,
 absl::Status CheckRestoreRecordEdits(const proto::Manifest& manifest,
                                      const EditSnapshot& edits,
                                      const EditLoad& max_load) {
-  const proto::Job* job = FindRestoreRecord(manifest);
-  if (job == nullptr ||
-      !edits.GetLoadAfter(GetRankIndex(*job)).Exceeds(max_load)) {
-    return absl::OkStatus();
+  if (FindRestoreRecord(manifest) == nullptr) return absl::OkStatus();
+  for (const proto::Job& job : manifest.jobs()) {
+    if (!HasRestoreRecord(manifest, job)) continue;
+    SIVF_RETURN_IF_ERROR(
+        CheckRecordFileCount(job.import_record(), GetStateLimits(manifest)));
+    if (edits.GetLoadAfter(GetSpilledEditIndex(job)).Exceeds(max_load)) {
+      return absl::ResourceExhaustedError(
+          "the collection is being restored, and its record has no room for "
+          "more updates or writes by filter that are not in files yet; retry "
+          "after they are written, which needs two live workers");
+    }
   }
-  return MakeFullRecordError(
-      "has no room for more updates or writes by filter");
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::optional<proto::Job>> ReplaceLegacyRestore(

@@ -55,7 +55,7 @@ absl::Status FinishJobWhileRestoring(const proto::FinishJob& command,
 void EndRestoring(LogIndex index, proto::Manifest& manifest);
 
 // Return ResourceExhausted if the record has no room for more written IDs, or
-// if its edits exceed `max_load`.
+// if its unspilled edits exceed `max_load`.
 absl::Status CheckRestoreRecordChanges(const proto::Manifest& manifest,
                                        const ChangeSnapshot& changes);
 absl::Status CheckRestoreRecordEdits(const proto::Manifest& manifest,

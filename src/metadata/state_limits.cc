@@ -36,6 +36,7 @@ proto::StateLimits MakeDefaultLimits() {
   limits.set_max_job_text_bytes(1024);
   limits.set_max_ranges_per_session(uint64_t{1} << 16);
   limits.set_max_sequence_range_count(uint64_t{1} << 20);
+  limits.set_max_filter_weight(64 * kMaxImportFilterWeight);
   return limits;
 }
 
@@ -87,6 +88,16 @@ uint64_t GetMaxChangeCount(const proto::Manifest& manifest) {
 
 uint64_t GetMaxEditBytes(const proto::Manifest& manifest) {
   return GetMaxChangeCount(manifest) * kEditBytesPerChange;
+}
+
+EditLoad GetMaxUnspilledLoad(const proto::Manifest& manifest) {
+  return {GetMaxEditBytes(manifest),
+          std::max(GetStateLimits(manifest).max_filter_weight(),
+                   kMaxImportFilterWeight)};
+}
+
+EditLoad GetEditSpillLoad(const proto::Manifest& manifest) {
+  return {GetMaxEditBytes(manifest) / 2, kMaxImportFilterWeight};
 }
 
 uint64_t GetFoldEditBytes(
@@ -166,7 +177,7 @@ HistoryRetention::HistoryRetention(
   for (const proto::Job& job : manifest->jobs()) {
     if (!job.has_import_record()) continue;
     import_index = std::min(import_index, job.import_record().spilled_index());
-    import_edit_index = std::min(import_edit_index, GetRankIndex(job));
+    import_edit_index = std::min(import_edit_index, GetSpilledEditIndex(job));
   }
 }
 

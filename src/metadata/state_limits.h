@@ -29,7 +29,7 @@ absl::Status CheckUnfoldedChangeCount(uint64_t unfolded_count,
                                       uint64_t max_count);
 
 // Limit EditLoad::filter_weight of the edits that are not folded into segments,
-// and of those that follow the creation of an open import.
+// and of those that an import may leave unfolded at its publication.
 inline constexpr uint64_t kMaxFilterWeight = 64;
 inline constexpr uint64_t kMaxImportFilterWeight = 1024;
 
@@ -39,6 +39,12 @@ inline constexpr uint32_t kMaxStoredMatchCount = 100'000;
 // Returns the limit on EditLoad::byte_count of the edit history, which only a
 // single edit may exceed.
 uint64_t GetMaxEditBytes(const proto::Manifest& manifest);
+
+// Returns the limit on an import's edits that are not in its record's files.
+EditLoad GetMaxUnspilledLoad(const proto::Manifest& manifest);
+
+// Returns the load of those edits beyond which they are moved to a file.
+EditLoad GetEditSpillLoad(const proto::Manifest& manifest);
 
 // A fold is due at this many unfolded changes at the latest.
 inline constexpr uint64_t kMaxFoldChangeCount = 200'000;

@@ -2,12 +2,14 @@
 // and maintenance. One client writes, and compares each read with its model.
 // SIVF_FIRST_SEED=<seed> SIVF_SEED_COUNT=1 replays a seed.
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "absl/strings/str_cat.h"
 #include "attributes/patch.h"
 #include "attributes/test_support.h"
 #include "node/simulated_caller.h"
@@ -19,6 +21,7 @@ namespace {
 
 constexpr uint64_t kDefaultSeedCount = 100;
 constexpr uint64_t kRestoreSeedCount = 60;
+constexpr uint64_t kLongImportSeedCount = 40;
 constexpr int kFaultCount = 8;
 constexpr const char* kName = SimulatedDeployment::kCollectionName;
 constexpr size_t kDimension = 2;
@@ -60,7 +63,7 @@ void AddRow(RowId id, std::string_view record, Colors& colors) {
   EXPECT_TRUE(colors.emplace(id, color).second) << "duplicate " << id;
 }
 
-NodeOptions MakeOptions(uint64_t seed) {
+NodeOptions MakeOptions(uint64_t seed, bool has_long_imports) {
   NodeOptions options;
   options.controller.repair_delay = 3s;
   options.worker.scrub_period = 5s;
@@ -72,15 +75,22 @@ NodeOptions MakeOptions(uint64_t seed) {
                    .checkpoint_chunk_bytes = 1000,
                    .file_bytes = 4000};
   }
-  if (seed % 4 == 3) options.controller.state_limits.set_max_change_count(512);
+  if (seed % 4 == 3 || has_long_imports) {
+    options.controller.state_limits.set_max_change_count(512);
+  }
   return options;
 }
 
 class EditRun {
  public:
-  EditRun(uint64_t seed, SimulationCoverage& coverage)
+  // If `has_long_imports`, imports outlast the edit history, and half of them
+  // read their rows only at the upload.
+  EditRun(uint64_t seed, SimulationCoverage& coverage,
+          bool has_long_imports = false)
       : seed_(seed),
-        nodes_(seed, 3 + (seed % 3), MakeOptions(seed), coverage) {}
+        has_long_imports_(has_long_imports),
+        nodes_(seed, 3 + (seed % 3), MakeOptions(seed, has_long_imports),
+               coverage) {}
 
   // Destroys the clients' tasks before the clients.
   ~EditRun() { nodes_.GetLoop().Terminate(); }
@@ -113,6 +123,8 @@ class EditRun {
     // rank before it, so they still replace the stored rows.
     std::set<RowId> matched_ids;
     bool is_committed = false;
+    bool rows_precede_job = true;
+    bool has_spilled_edits = false;
   };
 
   struct Backup {
@@ -217,12 +229,17 @@ class EditRun {
   Task<> AdvanceImport() {
     if (!import_.has_value()) {
       const Colors colors = ChooseRows(20);
+      const bool rows_precede_job =
+          !has_long_imports_ || random_.GenerateBool();
       const std::string job_id = co_await caller_.CallUntilSuccess<std::string>(
-          [](Service& service, MonotonicTime) {
-            return service.StartConditionalImport(kName,
-                                                  {.rows_precede_job = true});
+          [rows_precede_job](Service& service, MonotonicTime) {
+            return service.StartConditionalImport(
+                kName, {.rows_precede_job = rows_precede_job});
           });
-      import_ = {job_id, colors, colors};
+      import_ = {.job_id = job_id,
+                 .uploaded_rows = colors,
+                 .rows = colors,
+                 .rows_precede_job = rows_precede_job};
       co_return;
     }
     Import& import = *import_;
@@ -237,11 +254,41 @@ class EditRun {
           nodes_.CountCoverage("imports during a restore");
         }
         nodes_.CountCoverage("imports");
+        nodes_.CountCoverage("imports with spilled edits",
+                             import.has_spilled_edits);
+        nodes_.CountCoverage("imports of later rows", !import.rows_precede_job);
       }
       import_.reset();
       co_return;
     }
-    co_await UploadAndCommit(job_id, import.uploaded_rows);
+    import.has_spilled_edits = std::ranges::any_of(
+        nodes_.GetManifest(0).jobs(), [&](const proto::Job& job) {
+          return job.import_record().spilled_edit_index() != 0 &&
+                 job_id.ends_with(absl::StrCat("-", job.job_id()));
+        });
+    if (import.rows_precede_job) {
+      co_return co_await UploadAndCommit(job_id, import.uploaded_rows);
+    }
+    // The source has received the writes since the job's creation.
+    import.uploaded_rows = import.rows;
+    import.matched_ids.clear();
+    co_await UploadOrCancel(job_id, import.uploaded_rows);
+  }
+
+  Task<> UploadOrCancel(std::string job_id, Colors rows) {
+    const ImportPart part{job_id, 0, false, MakeRows(rows)};
+    const absl::Status status = (co_await caller_.CallNode<bool>(
+                                     nodes_.ChooseMachine(),
+                                     [part](Service& service, MonotonicTime) {
+                                       return SimulatedCaller::YieldTrueIfOk(
+                                           service.AddImportPart(part));
+                                     }))
+                                    .status();
+    nodes_.CountCoverage("refused parts", absl::IsAlreadyExists(status));
+    co_await SendJobRequest([job_id, status](Service& service) {
+      return status.ok() ? service.CommitImport(job_id, {.part_count = 1})
+                         : service.CancelJob(job_id);
+    });
   }
 
   Task<> UploadAndCommit(std::string job_id, Colors rows) {
@@ -418,6 +465,9 @@ class EditRun {
         (backups_.empty() || !import_.has_value())) {
       return DeleteByFilter();
     }
+    if (has_long_imports_ && import_.has_value() && random_.GenerateBool(0.6)) {
+      return caller_.SleepUpTo(1s);
+    }
     return AdvanceImport();
   }
 
@@ -449,6 +499,7 @@ class EditRun {
   }
 
   const uint64_t seed_;
+  const bool has_long_imports_;
   SimulatedDeployment nodes_;
   Random& random_ = nodes_.GetRandom();
   SimulatedCaller caller_{nodes_};
@@ -477,6 +528,19 @@ TEST_P(EditSimulationTest, ReadsEqualTheModelUnderRandomFaults) {
       coverage, is_full_run,
       {"updates by ID", "updates by filter", "deletes by filter",
        "deletes by filter during an import", "imports", "jobs", "reads"});
+}
+
+TEST_P(EditSimulationTest, ImportsOutlastTheEditHistoryAndReadRowsLater) {
+  SimulationCoverage coverage;
+  const bool is_full_run = RunSeeds(
+      kLongImportSeedCount, GetParam(), [&](uint64_t seed, bool is_verbose) {
+        SetMinimumSeverity(is_verbose ? Severity::kInfo : Severity::kFatal);
+        EditRun(seed, coverage, /*has_long_imports=*/true)
+            .Run(/*is_restored=*/seed % 4 == 0);
+      });
+  CheckCoverage(coverage, is_full_run,
+                {"imports with spilled edits", "imports of later rows",
+                 "refused parts", "reads"});
 }
 
 TEST_P(EditSimulationTest, WritesWinOverRepeatedAndCompetingRestores) {

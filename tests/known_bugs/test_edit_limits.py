@@ -1,21 +1,10 @@
 """The limits of the edit history, where no fold can trim it."""
 
-from support.known_issues import HAS_TRIGGER, KnownIssueError, expect_success, mark_known_issue
+from support.known_issues import HAS_TRIGGER, expect_success, mark_known_issue
 from support.oracle import generate_vectors
 from support.waiting import wait_until
 
 ALL_ROWS = {"and": []}
-
-
-@mark_known_issue("A feed of updates can fail a long import")
-def test_import_outlasts_many_updates_by_filter(collection) -> None:
-    collection.create(1, attributes={"price": "integer"})
-    job_id = collection.post("imports")["job_id"]
-    for price in range(300 if HAS_TRIGGER else 1):
-        collection.post("update", filter=ALL_ROWS, attributes={"price": price})
-    job = collection.client.call("GET", f"/v1/jobs/{job_id}")
-    if job["state"] == "failed":
-        raise KnownIssueError(f"the import has failed: {job}")
 
 
 @mark_known_issue("Updates stop while a segment has no live holder")

@@ -307,9 +307,9 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
   SIVF_CO_ASSIGN_OR_RETURN(
       const auto transaction,
       co_await LockForJob(job, {.tail = true, .segments = true}));
-  SIVF_CO_ASSIGN_OR_RETURN(built,
-                           co_await ApplyImportRecord(transaction->GetScope(),
-                                                      std::move(built), model));
+  SIVF_CO_ASSIGN_OR_RETURN(built, co_await ApplyImportRecord(
+                                      transaction->GetScope(), std::move(built),
+                                      model, transaction->GetId()));
   const Segments& imported = built.segments;
   SIVF_CO_RETURN_IF_ERROR(job.CheckActive());
   const proto::Job& stored = *FindJob(*job.term.GetManifest(), job.job_id);
@@ -328,13 +328,14 @@ Task<absl::Status> PublishSegments(const Scope& job, ImportedSegments built,
   if (manifest->current_fingerprint().empty()) {
     edit.set_current_fingerprint(model.fingerprint());
   }
-  if (!imported.empty() || manifest->current_fingerprint().empty()) {
+  const Segments published = built.edited_segments.value_or(imported);
+  if (!published.empty() || manifest->current_fingerprint().empty()) {
     AddModelToEdit(*manifest, model, edit);
   }
-  edit.set_new_row_count(CountUnmarkedRows(imported));
-  transaction->AddSegments(imported, edit);
+  edit.set_new_row_count(CountUnmarkedRows(published));
+  transaction->AddSegments(published, edit);
   for (proto::SegmentInfo& segment : *edit.mutable_added_segments()) {
-    segment.set_edit_index(rank_index);
+    segment.set_edit_index(built.edited_segments.has_value() ? 0 : rank_index);
   }
   edit.set_job_id(job.job_id);
   co_return co_await transaction->Commit(std::move(edit));
@@ -393,7 +394,9 @@ Task<absl::Status> ImportRows(const Scope& job_scope, const proto::Job& job) {
     scope.ReportProgress(
         "applying the writes that followed the job's creation");
     SIVF_CO_ASSIGN_OR_RETURN(
-        built, co_await ApplyImportRecord(scope, std::move(built), *model));
+        built, co_await ApplyImportRecord(
+                   scope, std::move(built), *model,
+                   term.GetCollection()->GetLatestSnapshot().index));
   }
 
   for (int attempt = 1;; ++attempt) {

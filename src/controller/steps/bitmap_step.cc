@@ -24,6 +24,7 @@ proto::BuildBitmapsRequest MakeRequest(const BitmapPlan& plan,
   request.set_max_bytes_per_second(plan.max_bytes_per_second);
   request.set_import_job_id(plan.import_job_id);
   request.set_skipped_record_file_count(plan.skipped_record_file_count);
+  request.set_last_edit_index(plan.last_edit_index);
   request.set_replaces_no_rows(plan.replaces_no_rows);
   request.set_is_count_only(plan.is_count_only);
   return request;
@@ -33,8 +34,17 @@ Duration EstimateRecordReadTime(const Scope& scope, const BitmapPlan& plan) {
   constexpr Duration kTimePerFile = 5s;
   const auto manifest = scope.term.GetManifest();
   const proto::Job* job = FindJob(*manifest, plan.import_job_id);
-  return kTimePerFile *
-         (job == nullptr ? 0 : job->import_record().files_size());
+  if (job == nullptr) return {};
+  // Each file of edits takes about as long as a fold.
+  const Duration fold_time =
+      EstimateTaskTimeout(scope, CountUnmarkedRows(plan.targets), 0);
+  Duration time{};
+  for (const proto::ImportRecordFile& file : job->import_record().files()) {
+    time += plan.last_edit_index != 0 && file.last_edit_index() != 0
+                ? fold_time
+                : kTimePerFile;
+  }
+  return time;
 }
 
 Task<absl::StatusOr<Segments>> TryReplaceBitmaps(const Scope& scope,

@@ -25,6 +25,7 @@ struct BitmapPlan {
   // As in BuildBitmapsRequest.
   LogIndex import_job_id = 0;
   uint32_t skipped_record_file_count = 0;
+  LogIndex last_edit_index = 0;
   bool replaces_no_rows = false;
   // Only for BuildBitmaps. The resulting segments must not be committed, since
   // their bitmaps may disagree with their counts.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <ranges>
 #include <utility>
 #include <vector>
 
@@ -24,7 +25,8 @@ using Extension = absl::StatusOr<proto::ExtendImportRecord>;
 
 // Makes one attempt to write files for the record of the import `job_id`.
 Task<Extension> WriteRecordFiles(const Scope& scope, LogIndex job_id,
-                                 const Segments& segments) {
+                                 const Segments& segments,
+                                 HistoryKind kind = HistoryKind::kChange) {
   SIVF_CO_ASSIGN_OR_RETURN(NodeIds workers, SelectWorkers(scope));
   if (scope.allows_fewer_holders) {
     workers = scope.term.GetNodes().SelectResponsive(std::move(workers),
@@ -43,6 +45,7 @@ Task<Extension> WriteRecordFiles(const Scope& scope, LogIndex job_id,
 
   proto::BuildRecordFilesRequest build;
   build.set_import_job_id(job_id);
+  build.set_spills_edits(kind == HistoryKind::kEdit);
   build.mutable_segments()->Add(segments.begin(), segments.end());
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::BuildRecordFilesResponse built,
@@ -95,9 +98,24 @@ Task<Extension> RecordSegmentIds(const Scope& scope, LogIndex job_id,
   co_return extension;
 }
 
+Task<absl::StatusOr<Segments>> ReplaceImportedBitmaps(const Scope& scope,
+                                                      BitmapPlan plan) {
+  SIVF_CO_ASSIGN_OR_RETURN(Segments segments,
+                           co_await ReplaceBitmaps(scope, std::move(plan)));
+  std::erase_if(segments, [](const proto::SegmentInfo& segment) {
+    return CountUnmarkedRows(segment) == 0;
+  });
+  co_return segments;
+}
+
+void SetEditIndex(LogIndex index, Segments& segments) {
+  for (proto::SegmentInfo& segment : segments) segment.set_edit_index(index);
+}
+
 }  // namespace
 
-Task<absl::Status> SpillWrites(Term& term, LogIndex job_id, bool is_urgent) {
+Task<absl::Status> SpillWrites(Term& term, LogIndex job_id, HistoryKind kind,
+                               bool is_urgent) {
   // The transaction owns the files, so those of a failed attempt are removed.
   SIVF_CO_ASSIGN_OR_RETURN(const auto transaction,
                            co_await LockSegments(term, {}));
@@ -106,7 +124,7 @@ Task<absl::Status> SpillWrites(Term& term, LogIndex job_id, bool is_urgent) {
   scope.allows_fewer_workers = is_urgent;
   proto::Command command;
   SIVF_CO_ASSIGN_OR_RETURN(*command.mutable_extend_import_record(),
-                           co_await WriteRecordFiles(scope, job_id, {}));
+                           co_await WriteRecordFiles(scope, job_id, {}, kind));
   SIVF_CO_RETURN_IF_ERROR((co_await term.Propose(std::move(command))).status());
   co_return co_await AbortTransaction(term, transaction->GetId());
 }
@@ -131,28 +149,39 @@ Task<absl::Status> RecordIdsForEarlierImports(const Scope& job,
 
 Task<absl::StatusOr<ImportedSegments>> ApplyImportRecord(
     const Scope& scope, ImportedSegments imported,
-    const proto::ModelInfo& model) {
+    const proto::ModelInfo& model, LogIndex last_edit_index) {
   SIVF_CO_RETURN_IF_ERROR(scope.CheckActive());
   const Snapshot snapshot = scope.term.GetCollection()->GetLatestSnapshot();
   const proto::Job& job = *FindJob(*snapshot.manifest, scope.job_id);
-  const uint32_t file_count = job.import_record().files_size();
-  if (!job.has_import_record() ||
-      (file_count == imported.applied_file_count &&
-       snapshot.changes.CountChanges(job.import_record().spilled_index()) ==
-           0)) {
-    co_return imported;
-  }
-  SIVF_CO_ASSIGN_OR_RETURN(
-      Segments segments,
-      co_await ReplaceBitmaps(
-          scope, {.targets = std::move(imported.segments),
-                  .model = &model,
+  if (!job.has_import_record()) co_return imported;
+  const proto::ImportRecord& record = job.import_record();
+  BitmapPlan plan{.model = &model,
                   .import_job_id = scope.job_id,
-                  .skipped_record_file_count = imported.applied_file_count}));
-  std::erase_if(segments, [](const proto::SegmentInfo& segment) {
-    return CountUnmarkedRows(segment) == 0;
-  });
-  co_return ImportedSegments{std::move(segments), file_count};
+                  .skipped_record_file_count = std::exchange(
+                      imported.applied_file_count, record.files_size())};
+  if (!imported.edited_segments.has_value() &&
+      (record.spilled_edit_index() != 0 ||
+       snapshot.edits.GetLoadAfter(GetRankIndex(job))
+           .Exceeds(GetEditSpillLoad(*snapshot.manifest)))) {
+    SetEditIndex(GetRankIndex(job),
+                 imported.edited_segments.emplace(imported.segments));
+  }
+  if (snapshot.changes.CountChanges(record.spilled_index()) > 0 ||
+      std::ranges::count(
+          record.files() | std::views::drop(plan.skipped_record_file_count), 0,
+          &proto::ImportRecordFile::last_edit_index) > 0) {
+    plan.targets = std::move(imported.segments);
+    SIVF_CO_ASSIGN_OR_RETURN(imported.segments,
+                             co_await ReplaceImportedBitmaps(scope, plan));
+  }
+  if (!imported.edited_segments.has_value()) co_return imported;
+  plan.targets = *std::move(imported.edited_segments);
+  plan.last_edit_index = last_edit_index;
+  SIVF_CO_ASSIGN_OR_RETURN(Segments edited_segments,
+                           co_await ReplaceImportedBitmaps(scope, plan));
+  SetEditIndex(last_edit_index, edited_segments);
+  imported.edited_segments = std::move(edited_segments);
+  co_return imported;
 }
 
 }  // namespace sivf

@@ -1,13 +1,17 @@
 #include <algorithm>
+#include <iterator>
 #include <limits>
+#include <memory>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "metadata/import_edits.h"
+#include "metadata/state_limits.h"
 #include "worker/tasks/record_files.h"
 #include "worker/tasks/row_stream.h"
 #include "worker/tasks/tasks.h"
@@ -64,6 +68,19 @@ std::string SerializeWithUpdates(const LiveSegment& live,
       [&](size_t position) { return dead_rows.IsDeleted(position); }));
 }
 
+// Returns the last index of a prefix of `edits`, which is not empty, for which
+// an overlay needs little memory.
+LogIndex FindBatchEnd(std::span<const LoggedEdit> edits) {
+  const uint64_t max_weight =
+      edits.front().preceding_load.filter_weight + kMaxFilterWeight;
+  return std::prev(std::ranges::upper_bound(
+                       edits, max_weight, {},
+                       [](const LoggedEdit& logged) {
+                         return logged.preceding_load.filter_weight;
+                       }))
+      ->index;
+}
+
 class BitmapBuilder {
  public:
   BitmapBuilder(const TaskContext& task,
@@ -81,6 +98,9 @@ class BitmapBuilder {
     SIVF_CO_RETURN_IF_ERROR(
         co_await RunConcurrently(loop, targets_.size(), concurrency,
                                  [&](int index) { return LoadTarget(index); }));
+    if (request_.last_edit_index() != 0) {
+      SIVF_CO_RETURN_IF_ERROR(co_await ApplyRecordEdits());
+    }
     if (request_.import_job_id() != 0) {
       SIVF_CO_RETURN_IF_ERROR(co_await ApplyImportRecord());
     }
@@ -103,6 +123,7 @@ class BitmapBuilder {
     DeleteBitmap dead_rows{0};
     absl::Status status;  // Of reading its IDs.
     size_t initial_dead_count = 0;
+    bool has_folded_updates = false;  // They are in `dead_rows`.
   };
 
   // RunConcurrently starts the calls in order, so the response is ordered.
@@ -141,6 +162,67 @@ class BitmapBuilder {
     co_return absl::OkStatus();
   }
 
+  // Applies the files of edits one at a time, and then the edit history.
+  Task<absl::Status> ApplyRecordEdits() {
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const proto::ImportRecord* record,
+        GetImportRecord(*snapshot_.manifest, request_.import_job_id()));
+    if (targets_.empty()) co_return absl::OkStatus();
+    // All targets have the same edit index.
+    LogIndex index = targets_.front().live.info->edit_index();
+    for (const proto::ImportRecordFile& file : record->files()) {
+      if (file.last_edit_index() <= index ||
+          file.previous_edit_index() >= request_.last_edit_index()) {
+        continue;
+      }
+      SIVF_CO_ASSIGN_OR_RETURN(
+          const EditSnapshot edits,
+          co_await ReadRecordEdits(task_, file, throttle_));
+      SIVF_CO_RETURN_IF_ERROR(co_await ApplyEdits(edits, index));
+    }
+    index = std::max(index, record->spilled_edit_index());
+    co_return co_await ApplyEdits(snapshot_.edits, index);
+  }
+
+  // Applies those of `edits` after `index` that the request asks for.
+  Task<absl::Status> ApplyEdits(const EditSnapshot& edits, LogIndex index) {
+    while (index < request_.last_edit_index() &&
+           !edits.GetEditsAfter(index).empty()) {
+      SIVF_CO_RETURN_IF_ERROR(task_.CheckCancellation());
+      const LogIndex last_index = std::min(
+          FindBatchEnd(edits.GetEditsAfter(index)), request_.last_edit_index());
+      co_await task_.RunInBackground([&] {
+        ParallelFor(
+            task_.context.node.background_executor, targets_.size(),
+            [&](size_t target_index) {
+              Target& target = targets_[target_index];
+              target.status.Update(FoldEdits(edits, index, last_index, target));
+            });
+      });
+      index = last_index;
+    }
+    co_return absl::OkStatus();
+  }
+
+  // Gives `target.dead_rows` the effects of the edits in (`index`,
+  // `last_index`]. It then refers to none of them.
+  static absl::Status FoldEdits(const EditSnapshot& edits, LogIndex index,
+                                LogIndex last_index, Target& target) {
+    proto::SegmentInfo info = *target.live.info;
+    info.set_edit_index(index);
+    LiveSegment live{&info, target.live.segment,
+                     std::make_shared<DeleteBitmap>(target.dead_rows)};
+    SIVF_RETURN_IF_ERROR(SegmentOverlay().ApplyEdits(edits, last_index, live));
+    target.dead_rows = *live.bitmap;
+    if (live.updates.GetMaxRowCount() == 0) return absl::OkStatus();
+    SIVF_ASSIGN_OR_RETURN(
+        target.dead_rows,
+        DeleteBitmap::Parse(SerializeWithUpdates(live, target.dead_rows),
+                            info.row_count()));
+    target.has_folded_updates = true;
+    return absl::OkStatus();
+  }
+
   // The record's files and the change history are of one snapshot, so together
   // they have every write up to it, whatever is spilled meanwhile.
   Task<absl::Status> ApplyImportRecord() {
@@ -151,6 +233,7 @@ class BitmapBuilder {
     for (const proto::ImportRecordFile& file :
          record->files() |
              std::views::drop(request_.skipped_record_file_count())) {
+      if (file.last_edit_index() != 0) continue;
       SIVF_CO_RETURN_IF_ERROR(task_.CheckCancellation());
       SIVF_CO_ASSIGN_OR_RETURN(const proto::ImportRecordContents contents,
                                co_await ReadRecordFile(task_, file, throttle_));
@@ -268,7 +351,7 @@ class BitmapBuilder {
     const bool has_updates = target.live.updates.GetMaxRowCount() > 0;
     result.set_deleted_row_count(target.dead_rows.GetDeletedCount());
     if (request_.is_count_only() ||
-        (!has_updates &&
+        (!has_updates && !target.has_folded_updates &&
          result.deleted_row_count() == target.live.info->deleted_row_count())) {
       co_return absl::OkStatus();
     }

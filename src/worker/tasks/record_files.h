@@ -11,4 +11,9 @@ Task<absl::StatusOr<proto::ImportRecordContents>> ReadRecordFile(
     const TaskContext& task, const proto::ImportRecordFile& info,
     Throttle& throttle);
 
+// Yields the edits of a file that has a `last_edit_index`.
+Task<absl::StatusOr<EditSnapshot>> ReadRecordEdits(
+    const TaskContext& task, const proto::ImportRecordFile& info,
+    Throttle& throttle);
+
 }  // namespace sivf
