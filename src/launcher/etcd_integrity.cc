@@ -25,6 +25,11 @@ constexpr const char* kProbeKey = "/sivf/etcd-probe";
 // etcd refuses every put with this text while its NOSPACE alarm is active.
 constexpr const char* kNoSpaceText = "database space exceeded";
 
+// That of a compaction to a revision that is already compacted.
+constexpr const char* kCompactedText = "has been compacted";
+// About 1.5 MB of witnesses. A node whose view is older reads all keys again.
+constexpr int64_t kRetainedRevisionCount = 5000;
+
 // Returns the revision after a linearizable read.
 absl::StatusOr<int64_t> ReadRevision(const EtcdMember& member) {
   SIVF_ASSIGN_OR_RETURN(
@@ -33,10 +38,17 @@ absl::StatusOr<int64_t> ReadRevision(const EtcdMember& member) {
   return GetJsonInteger(response, "/header/revision");
 }
 
+absl::StatusOr<json::value> ReadStatus(const EtcdMember& member) {
+  return CallEtcdMember(member, "/v3/maintenance/status", json::object());
+}
+
+absl::Status CompactRevisions(const EtcdMember& voter, int64_t revision) {
+  return CallEtcdMember(voter, "/v3/kv/compaction", {{"revision", revision}})
+      .status();
+}
+
 absl::StatusOr<int64_t> ReadAppliedIndex(const EtcdMember& member) {
-  SIVF_ASSIGN_OR_RETURN(
-      const json::value response,
-      CallEtcdMember(member, "/v3/maintenance/status", json::object()));
+  SIVF_ASSIGN_OR_RETURN(const json::value response, ReadStatus(member));
   return GetJsonInteger(response, "/raftAppliedIndex");
 }
 
@@ -176,9 +188,46 @@ absl::StatusOr<bool> IsRefutedByChecksum(const EtcdMember& member,
 absl::Status CompactEtcdHistory(const EtcdMember& voter) {
   SIVF_ASSIGN_OR_RETURN(const int64_t revision, ReadRevision(voter));
   // etcd has no hash at the compacted revision itself.
-  return CallEtcdMember(voter, "/v3/kv/compaction",
-                        {{"revision", revision - 1}})
-      .status();
+  return CompactRevisions(voter, revision - 1);
+}
+
+absl::Status EtcdLeaderMonitor::LimitHistory() {
+  SIVF_ASSIGN_OR_RETURN(const int64_t latest_revision, RefreshStatus());
+  const int64_t revision = latest_revision - kRetainedRevisionCount;
+  if (leader_term_ == 0 ||
+      revision < compacted_revision_ + (2 * kRetainedRevisionCount)) {
+    return absl::OkStatus();
+  }
+  const absl::Status result = CompactRevisions(members_[index_], revision);
+  if (!absl::StrContains(result.message(), kCompactedText)) {
+    SIVF_RETURN_IF_ERROR(result);
+  }
+  compacted_revision_ = revision;
+  return absl::OkStatus();
+}
+
+bool EtcdLeaderMonitor::DetectStalledLeader() {
+  if (leader_term_ == 0) return false;
+  // The call hangs if the disk blocks a commit of the database.
+  RefreshStatus().IgnoreError();
+  const auto has_later_term = [this](size_t other) {
+    const absl::StatusOr<json::value> status = ReadStatus(members_[other]);
+    return status.ok() && GetJsonInteger(*status, "/raftTerm") > leader_term_;
+  };
+  if (leader_term_ == 0 ||
+      std::ranges::none_of(ListOtherEtcdMembers(index_), has_later_term)) {
+    return false;
+  }
+  leader_term_ = 0;
+  return true;
+}
+
+absl::StatusOr<int64_t> EtcdLeaderMonitor::RefreshStatus() {
+  SIVF_ASSIGN_OR_RETURN(const json::value status, ReadStatus(members_[index_]));
+  const bool is_leader = GetJsonString(status, "/leader") ==
+                         GetJsonString(status, "/header/member_id");
+  leader_term_ = is_leader ? GetJsonInteger(status, "/raftTerm") : 0;
+  return GetJsonInteger(status, "/header/revision");
 }
 
 bool HasWholeEtcdLog(const EtcdMember& voter) {

@@ -33,6 +33,33 @@ absl::StatusOr<bool> IsRefutedByChecksum(const EtcdMember& member,
 // Discards the overwritten values, and so any difference among them.
 absl::Status CompactEtcdHistory(const EtcdMember& voter);
 
+// Watches one run of the member `index` for what etcd's leader does wrong.
+class EtcdLeaderMonitor {
+ public:
+  EtcdLeaderMonitor(const EtcdMembers& members, size_t index)
+      : members_(members), index_(index) {}
+
+  // Call it periodically while the member serves. If it leads, discards all but
+  // the latest revisions once there are many. etcd itself compacts only every
+  // five minutes.
+  absl::Status LimitHistory();
+
+  // Returns true once if another member has a later term than the one in which
+  // this one leads, as far as is known. Its disk then blocks it, and it takes
+  // all leases for expired (etcd issue 15247). It would have the new leader
+  // revoke them once the disk responds.
+  bool DetectStalledLeader();
+
+ private:
+  // Updates `leader_term_`, and returns the member's revision.
+  absl::StatusOr<int64_t> RefreshStatus();
+
+  const EtcdMembers& members_;
+  const size_t index_;
+  int64_t leader_term_ = 0;  // 0 unless it led at its last response.
+  int64_t compacted_revision_ = 0;
+};
+
 // Returns whether `voter` is far from its first snapshot, so that a new member
 // would replay its log instead of copying its database.
 bool HasWholeEtcdLog(const EtcdMember& voter);

@@ -15,6 +15,7 @@
 #include "base/logging.h"
 #include "launcher/etcd_calls.h"
 #include "launcher/etcd_configuration.h"
+#include "launcher/etcd_integrity.h"
 #include "launcher/etcd_membership_keeper.h"
 #include "launcher/etcd_state_exchange.h"
 #include "launcher/process.h"
@@ -451,6 +452,7 @@ class EtcdSupervisor {
     const EtcdMember& member = members_[index_];
     bool has_served = false;
     MonotonicTime isolation_time = MonotonicTime::max();
+    EtcdLeaderMonitor leader_monitor(members_, index_);
     while (!child.HasExited()) {
       if (IsEtcdServing(member)) {
         ReportError(ExpireConsent());
@@ -467,6 +469,7 @@ class EtcdSupervisor {
           child.Kill();
           break;
         }
+        ReportError(leader_monitor.LimitHistory());
         PollUntil([&] { return child.HasExited(); }, next_round_time);
         continue;
       }
@@ -474,7 +477,13 @@ class EtcdSupervisor {
         isolation_time = std::min(isolation_time, GetTime());
         const Duration duration = GetTime() - isolation_time;
         exchange_->SetStalled(duration >= kStallTimeout);
-        if (duration >= kIsolationTimeout) child.Kill();
+        if (duration >= kIsolationTimeout) {
+          child.Kill();
+        } else if (leader_monitor.DetectStalledLeader()) {
+          LogError("%s stops, because it has stalled as the leader",
+                   member.name);
+          child.Kill();
+        }
       } else if (has_served || mode != EtcdStartMode::kForceNewCluster) {
         isolation_time = MonotonicTime::max();
         exchange_->SetStalled(false);

@@ -200,7 +200,7 @@ absl::Status RunServer(ServerOptions options) {
     options.node.coordinator.check_etcd_members = [&] {
       return local_etcd->CheckAllMembers();
     };
-  } else if (!local_etcd_urls.empty()) {
+  } else {
     options.node.coordinator.check_etcd_members = [&] {
       return local_etcd->CheckSpareVoter();
     };
