@@ -61,7 +61,7 @@ Result<proto::LogAppendResponse> Follower::HandleAppend(
   response.set_is_stopping(context_.is_stopping);
   response.set_storage_error(std::string(GetMessage(context_.storage_status)));
   response.set_pending_write_ms(
-      static_cast<uint32_t>(context_.GetPendingWriteDuration() / 1ms));
+      static_cast<uint32_t>(context_.GetReportedWriteDuration() / 1ms));
   response.set_available_disk_bytes(context_.disk_space.available_bytes);
   response.set_disk_capacity_bytes(context_.disk_space.capacity_bytes);
   co_return response;

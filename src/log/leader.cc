@@ -35,10 +35,9 @@ constexpr Duration kWitnessRetryDelay = 250ms;
 
 constexpr Duration kReplacementTimeout = 3s;
 
-// No change of the configuration relies on a replica whose write has the first
-// delay, and the replica is excluded after the second.
+// No change of the configuration relies on a replica whose write has this
+// delay.
 constexpr Duration kSlowWriteDelay = 1s;
-constexpr Duration kHungWriteDelay = 5s;
 
 // How long a leader receives no status request before it has its peers ping it.
 constexpr Duration kReachabilityCheckInterval = 2s;
@@ -390,7 +389,7 @@ ReplicaObservation Leader::ObserveReplica(const NodeId& node_id) const {
 Duration Leader::GetWriteDelay(const NodeId& node_id) const {
   const Duration duration =
       node_id == context_.node.node_id
-          ? context_.GetPendingWriteDuration()
+          ? context_.GetReportedWriteDuration()
           : 1ms * peers_.at(node_id)->last_response.pending_write_ms();
   return duration - (2 * context_.last_write_duration);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <set>
@@ -35,6 +36,9 @@ inline constexpr Duration kFailureTimeout = 700ms;
 // makes both other replicas necessary for its return, so it outlasts a restart
 // and the search for a relay.
 inline constexpr Duration kExclusionDelay = 3s;
+
+// A replica whose write has this delay is excluded.
+inline constexpr Duration kHungWriteDelay = 5s;
 
 // How long a node's last message retains the entries that it lacks.
 inline constexpr Duration kLagPinDuration = 1s;
@@ -113,6 +117,19 @@ struct LogContext {
 
   Duration GetPendingWriteDuration() const {
     return write_start_time ? GetTime() - *write_start_time : Duration::zero();
+  }
+
+  // Whether only a quicker write can end this replica's exclusion. Otherwise a
+  // slow disk would be admitted after each of its writes.
+  bool AwaitsQuickWrite() const {
+    return last_write_duration >= kHungWriteDelay && !replica.IsAdmitted();
+  }
+
+  // Returns the duration by which a leader judges this replica's disk.
+  Duration GetReportedWriteDuration() const {
+    return std::max(GetPendingWriteDuration(), AwaitsQuickWrite()
+                                                   ? last_write_duration
+                                                   : Duration::zero());
   }
 
   proto::LogReplicaStatus GetReplicaStatus() const;

@@ -99,6 +99,28 @@ TEST_P(LogSlownessTest, ExcludesAReplicaWhileItsSyncHangs) {
   }
 }
 
+TEST_P(LogSlownessTest, SlowReplicaStaysExcludedUntilOneWriteIsQuick) {
+  StartCluster(3);
+  auto& disk = dynamic_cast<SimulatedExecutor&>(
+      cluster_->GetContext(follower_).disk_executor);
+  disk.SetExtraDelay(7s);
+  AppendEntries(leader_, 1);
+  cluster_->RunFor(7s);
+  for (int second = 0; second < 30; ++second) {
+    ASSERT_EQ(cluster_->GetLog(leader_).GetStatus().excluded_node_id,
+              cluster_->GetNodeId(follower_));
+    cluster_->RunFor(1s);
+  }
+  cluster_->RestartNode(leader_);
+  const MonotonicTime restart_time = cluster_->GetTime();
+  AppendEntries(other_follower_, 1);
+  EXPECT_LT(cluster_->GetTime() - restart_time, 3s);
+  cluster_->RunFor(1min);
+  disk.SetExtraDelay(0s);
+  EXPECT_TRUE(cluster_->WaitUntilCaughtUp(1min));
+  EXPECT_EQ(cluster_->GetLog(leader_).GetStatus().excluded_node_id, "");
+}
+
 TEST_P(LogSlownessTest, ConfigurationSettlesWhileAllDisksAreSlow) {
   StartCluster(3);
   cluster_->GetExecutorDelays().disk = {8s, 12s};

@@ -102,7 +102,8 @@ Task<> LogStorage::Run() {
       needs_new_checkpoint_ = true;
     } else if (!context_.storage_status.ok() || HasUnsyncedEntries() ||
                (replica.IsStoring() &&
-                (replica.HasUnsyncedState() || context_.needs_storage_probe))) {
+                (replica.HasUnsyncedState() || context_.needs_storage_probe ||
+                 context_.AwaitsQuickWrite()))) {
       context_.needs_storage_probe = false;
       SetStorageStatus(co_await WriteRecord());
     } else if (removed_index_ < checkpoint_index_) {
