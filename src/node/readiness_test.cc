@@ -291,6 +291,18 @@ TEST_P(ReadinessTest, DiskIsStalledOnceAllItsSyncsHaveBeenSlowForLong) {
   EXPECT_FALSE(is_stalled());
 }
 
+TEST_P(ReadinessTest, NodeIsUnreadyWhileItsDiskFailsOnlyReads) {
+  MemoryFileSystem& disk = nodes_.GetFileSystem(1);
+  const Path path = nodes_.GetContext(1).data_directory / "disk_probe";
+  ASSERT_OK(disk.SetFileUnreadable(path, true));
+  nodes_.RunFor(10s);
+  EXPECT_THAT(nodes_.GetService(1).CheckReadiness(),
+              IsError(absl::StatusCode::kUnavailable, "the disk is stalled"));
+  ASSERT_OK(disk.SetFileUnreadable(path, false));
+  nodes_.RunFor(10s);
+  EXPECT_OK(nodes_.GetService(1).CheckReadiness());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, ReadinessTest, testing::Range<uint64_t>(1, 4));
 
 }  // namespace

@@ -22,23 +22,25 @@ constexpr int kSlowRunIntervalCount = 20;
 constexpr int kHangIntervalCount = 60;
 constexpr size_t kSampledNodeCount = 7;
 
-absl::Status SyncProbeFile(const NodeContext& node, const Path& directory) {
+absl::Status ProbeDisk(const NodeContext& node, const Path& directory) {
   using enum FileSystem::OpenMode;
   const Path path = directory / "disk_probe";
   auto file = node.file_system.OpenFile(path, kReadWrite);
   if (!file.ok()) file = node.file_system.OpenFile(path, kCreate);
   SIVF_RETURN_IF_ERROR(file.status());
   SIVF_RETURN_IF_ERROR((*file)->WriteAt(0, "\n"));
-  return (*file)->Sync();
+  SIVF_RETURN_IF_ERROR((*file)->Sync());
+  // The write has replaced a bad sector, so only a failed disk fails this.
+  return ReadWholeFile(node.file_system, path, kReadUncached).status();
 }
 
 absl::Status ProbeDisks(const NodeContext& node) {
-  absl::Status status = SyncProbeFile(node, node.data_directory);
+  absl::Status status = ProbeDisk(node, node.data_directory);
   if ((!status.ok() && !absl::IsResourceExhausted(status)) ||
       !HasSeparateLogDisk(node.file_system, node.data_directory)) {
     return status;
   }
-  return SyncProbeFile(node, node.data_directory / "logs");
+  return ProbeDisk(node, node.data_directory / "logs");
 }
 
 }  // namespace

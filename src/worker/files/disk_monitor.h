@@ -11,16 +11,16 @@
 
 namespace sivf {
 
-// Detects a disk that hangs, fails or is very slow, by syncing one byte each
-// second and by the calls on data files that never return. Use it on the event
-// loop. See journal/stalled-disks.md.
+// Detects a disk that hangs, fails or is very slow, by syncing and reading one
+// byte each second and by the calls on data files that never return. Use it on
+// the event loop. See journal/stalled-disks.md.
 class DiskMonitor {
  public:
   // Calls `on_failure` after each sync that fails, and when one hangs.
   DiskMonitor(const NodeContext& node, const ClusterDirectory& directory,
               std::function<void()> on_failure);
 
-  // Returns true from when a sync has taken several seconds, or syncs have
+  // Returns true from when a sync has taken several seconds, or probes have
   // failed for as long, until one succeeds faster, and while a tracked call is
   // overdue. A full disk is no stall: moving its files would fill the other
   // disks.
