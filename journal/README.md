@@ -359,6 +359,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [resumed-import-reports-hidden-rows](bug-resumed-import-reports-hidden-rows.md),
 [shards-differ-in-word-order](bug-shards-differ-in-word-order.md),
 [single-snapshot-after-import-part](bug-single-snapshot-after-import-part.md),
+[updates-fail-long-import](bug-updates-fail-long-import.md),
 [tensor-column-is-passed-over](bug-tensor-column-is-passed-over.md),
 [uploading-imports-block-jobs](bug-uploading-imports-block-jobs.md)
 
@@ -445,6 +446,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [erased-voter-denies-collection](bug-erased-voter-denies-collection.md),
 [etcd-checks-block-joins](bug-etcd-checks-block-joins.md),
 [etcd-disk-faults-are-not-noticed](bug-etcd-disk-faults-are-not-noticed.md),
+[etcd-grows-and-revokes-leases](bug-etcd-grows-and-revokes-leases.md),
 [etcd-outage-opens-many-connections](bug-etcd-outage-opens-many-connections.md),
 [etcd-restart-and-lost-disk](bug-etcd-restart-and-lost-disk.md),
 [etcd-rollback-reverts-drain-state](bug-etcd-rollback-reverts-drain-state.md),
@@ -492,6 +494,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [descriptor-limit-reported-as-corruption](bug-descriptor-limit-reported-as-corruption.md),
 [directory-sync-after-failure](bug-directory-sync-after-failure.md),
 [empty-segment-stays-on-full-disks](bug-empty-segment-stays-on-full-disks.md),
+[failed-copies-look-healthy](bug-failed-copies-look-healthy.md),
 [failed-log-disk-is-not-detected](bug-failed-log-disk-is-not-detected.md),
 [failing-disk-is-never-replaced](bug-failing-disk-is-never-replaced.md),
 [foreign-log-bytes-are-served](bug-foreign-log-bytes-are-served.md),
@@ -523,6 +526,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [ready-before-catch-up](bug-ready-before-catch-up.md),
 [ready-before-joining-new-log](bug-ready-before-joining-new-log.md),
 [ready-before-replacement-is-stored](bug-ready-before-replacement-is-stored.md),
+[ready-ignores-etcd-without-local-member](bug-ready-ignores-etcd-without-local-member.md),
 [ready-with-stale-host-name](bug-ready-with-stale-host-name.md),
 [repeated-up-skips-readiness](bug-repeated-up-skips-readiness.md),
 [uncallable-worker-stays-ready](bug-uncallable-worker-stays-ready.md)
@@ -544,6 +548,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [moved-log-restarts-empty](bug-moved-log-restarts-empty.md),
 [node-without-log-stalls-jobs](bug-node-without-log-stalls-jobs.md),
 [rollback-check-during-load](bug-rollback-check-during-load.md),
+[slow-replica-is-readmitted](bug-slow-replica-is-readmitted.md),
 [stale-read-confirms-deposed-leader](bug-stale-read-confirms-deposed-leader.md),
 [two-rolled-back-replicas](bug-two-rolled-back-replicas.md),
 [two-running-replicas-do-not-serve](bug-two-running-replicas-do-not-serve.md),

@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.client import CONNECTION_ERRORS
+from support.cluster import run_sivf
 from support.deployment import HOST_INDEXES, Deployment
-from support.processes import list_child_pids, run_sivf
+from support.processes import list_child_pids
 from support.waiting import poll_until, wait_until
 from test_deployment import stopped_deployment  # noqa: F401
 from test_etcd_members import wait_for_voters
@@ -61,7 +62,9 @@ def test_history_is_compacted_by_its_size(stopped_deployment):  # noqa: F811
 
 def try_stalling_leader(deployment: Deployment, supervisor_pids: list[int]) -> str | None:
     """Returns the name of the leader if its supervisor stops it. It may have lost that role."""
-    wait_for_voters(deployment)
+    for index in HOST_INDEXES:
+        # Only a voter accepts it.
+        deployment.call_etcd(index, "put", key=b"sync")
     index = next((index for index in HOST_INDEXES if is_leader(deployment, index)), None)
     if index is None:
         return None

@@ -100,7 +100,7 @@ Task<absl::Status> SpillOldestWrites(Term& term,
   const auto get_spilled_index = [&](const proto::Job& job) {
     if (!job.has_import_record()) return HistoryRetention::kUnneeded;
     return kind == HistoryKind::kEdit ? GetSpilledEditIndex(job)
-                                    : job.import_record().spilled_index();
+                                      : job.import_record().spilled_index();
   };
   const LogIndex job_id =
       std::ranges::min_element(manifest.jobs(), {}, get_spilled_index)
