@@ -26,4 +26,5 @@ The limit is now 1,024 files, or about a billion price changes. A restoring coll
 **Measured.** On three local nodes of a loaded machine, 4 million price changes arrived in 42 s beside an open import of 20,000 rows, none slower than 0.7 s per 10,000. The import then took 17 s, and all prices equalled a model. One run.
 
 **Tests.** `tests/test_import_beside_updates.py`, `SpillReleasesEditsAndRefusesSegmentsThatNeedThem`, and `ImportReplayTest` with every spilled prefix.
+A test that expected 429 for a restoring collection's 257th update by filter now expects the effects of 300 in the restored rows; `RestoreRecordTest` still covers the refusal.
 `EditSimulationTest.ImportsOutlastTheEditHistoryAndReadRowsLater` spills every ten edits under random faults, and half of its imports lack `rows_precede_job`.

@@ -11,8 +11,8 @@ from support.workload import DIMENSION, assert_error, get_fingerprints, import_v
 from test_backup import assert_reads_are_refused, target  # noqa: F401
 from test_backup_stream import list_jobs, run_with_stream
 
-# The limit on updates by filter since the start of a restore.
-MAX_UPDATE_COUNT = 256
+# More updates by filter than the edit history keeps for a restore.
+UPDATE_COUNT = 300
 
 
 @pytest.fixture(params=["absent", "existing"])
@@ -46,12 +46,16 @@ def test_no_job_can_be_cancelled_to_end_the_record(failed_restore):
     assert_stored_rows_equal(restored, expected_rows)
 
 
-def test_updates_beyond_the_limit_are_refused_until_the_publication(failed_restore):
+def test_updates_beyond_the_edit_history_apply_to_the_restored_rows(failed_restore):
     restored, stream, expected_rows = failed_restore
-    update = {"filter": {"field": "name", "eq": "absent"}, "attributes": {"price": 1}}
-    for _ in range(MAX_UPDATE_COUNT):
-        restored.post("update", **update)
-    assert_error(restored.send("update", **update), 429, "RESOURCE_EXHAUSTED", "being restored")
+    # A row gets the last value only if each update applies to it, in order.
+    for stock in range(1, UPDATE_COUNT + 1):
+        restored.post(
+            "update", filter={"field": "stock", "eq": stock}, attributes={"stock": stock + 1}
+        )
+    for _, attributes in expected_rows.values():
+        if "stock" in attributes:
+            attributes["stock"] = UPDATE_COUNT + 1
 
     restore_stream(restored, stream)
     assert_stored_rows_equal(restored, expected_rows)
