@@ -21,7 +21,7 @@ namespace {
 
 constexpr uint64_t kDefaultSeedCount = 100;
 constexpr uint64_t kRestoreSeedCount = 60;
-constexpr uint64_t kLongImportSeedCount = 40;
+constexpr uint64_t kLongImportSeedCount = 200;
 constexpr int kFaultCount = 8;
 constexpr const char* kName = SimulatedDeployment::kCollectionName;
 constexpr size_t kDimension = 2;
