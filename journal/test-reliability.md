@@ -67,7 +67,7 @@ and 98 s after them, and 81 s on four cores. Background threads ran for 1 of 15 
 
 So that timeout measured the host and the sanitizer. The replacement checks its three parts separately:
 
-- A stall: each job must end within 120 s of the previous one.
+- A stall: each job must end within 120 s of the previous one. Without a sanitizer, the third option's timeouts [still apply](weakened-checks.md#second-review).
 - Failures: each kind must succeed within 15 jobs. Before, a release build could fail dozens of times within a timeout.
 - Slower maintenance: `test_job_work.py` permits 1.5 times the searches and read rows of an import and a training. Before, a job under TSan had to become two to three times slower.
 

@@ -97,3 +97,49 @@ The test's target lacked the backup's `target_recall`, and a restore must refuse
 
 `NoSearchLacksASegmentWhoseSlowMoveIsAborted` no longer awaits the activation before its sweep of crash times. Once that acknowledgment needed other nodes' copies, the
 move had committed by the first step, and the test failed its coverage check.
+
+## Second review
+
+An independent model-run review read the checks that were changed after 0.3.0. It ran only the Python tests that it changed and the expected failure for new views, on a release build.
+
+### Jobs after the faults
+
+The old timeout of 120 s for two jobs was wrong under a sanitizer, where correct jobs take 20 to 35 s each. **Its replacement in `a90ce7a0` was not as strict.** If every job after a fault waited 70 s for a lost
+node, the old check failed. The new one passed, since `test_job_work.py` has no faults and counts only searches. So the old timeouts apply again in builds without a sanitizer, beside the new checks.
+With stubbed jobs of 70 s, the check now fails. Real jobs took 9 to 29 s for all kinds together, in six runs on a loaded machine.
+
+**Still weaker:** under TSan, the old timeout also detected jobs that needed two to three times the CPU. Only a calibration's searches have such a bound now.
+
+By reading, a correct product does not exhaust `MAX_JOB_COUNT`. The recorder repeats a submission after 429, 503, 504 or no response without counting a job, and any other refusal already violates the check of statuses.
+The controller retries a transient error for two minutes within the same job. The count gives each kind at least two attempts.
+
+`test_job_work.py` could fail on a correct product: a calibration that is retried after a timeout repeats its searches, against a margin of 1.5. It is now `release_only`. We saw no such failure.
+
+### Other checks
+
+| Check | Verdict |
+|---|---|
+| The upgrade test counts a segment's holders, and awaits the end of a move | Justified: the balancer may move a segment, and adds the new holder first. A lost or a permanent extra copy still fails. A needless move passes. |
+| A short absence moves no data without shards | Restored by `662f2e92`. The test now asserts its layout, whose silent change had removed that case. |
+| A fault is repeated if its layout permitted no seed round; seed rounds count from 4 holders | Justified: 4 is the coordinator's threshold. Each fault must still show a seed round, and the record of every attempt is checked. |
+| C++ tests time out after 2,400 s instead of 900 | Justified: it detects hangs. The simulations' limits are in simulated time. |
+| A calibrated level may be 23 instead of 22 | Justified: the test distinguishes it from the raised levels, which start at 24. |
+| 15 simulated seconds instead of 10 precede one check for garbage | Justified: a rebalancing may follow the job, and snapshots retain its sources. No file may remain, as before. |
+| The fitted level is 8 ± 5 | Not relaxed: the former margin of ±1.5 equals 8 ± 6. |
+| Acknowledged creations are required on average instead of per seed | Justified: that was a coverage check, which 7 of 3,000 correct seeds missed. Each seed now also creates all names after the faults. |
+| Audited recall of new views passes at 0.94 | Not relaxed: the former script had that limit, which is 1.5 standard errors of 1,000 queries below the target. |
+| The expected failure for the first new views was removed | Already restored, at 0.95. It measures the README's 0.81. |
+| TSan omits the simulations | Justified: they have one thread. |
+| Tests skip without an earlier binary | Justified: `scripts/test` always builds and passes them. |
+| The expected failures for the 0.1.0 client and for an unfinished rolling upgrade were removed | They test what is [no longer supported](one-release-at-a-time.md). That withdrew a promise, and fixed nothing. |
+
+### Still weaker
+
+| Check | What it misses | Why it is not restored |
+|---|---|---|
+| The recall tests see [one draw](reproducible-training.md) of the samples | Models that miss a limit in some percent of the trainings, including two known excesses of scanned lists | Fresh draws would fail by chance until those are fixed. |
+| The cluster simulations damage no disk during recreations, and their main seeds restart no node beside a lost replica | The stalls of the first review | Those bugs are open. The restarts have an expected failure; the stall during recreations has none. |
+| The drift test's limit of the scanned share under `cosine` and `dot` | The regression of the first review | It is open, and has an expected failure. |
+| The cluster simulations use large rewrite steps | Small steps beside concurrent clients. One seed took 81 s against 60, and its cause is only presumed. | That seed needs an explanation first. `RewriteSimulationTest` has small steps and faults. |
+| The test of the [late exclusion of a silent etcd member](bug-silent-etcd-member-excluded-late.md) is a non-strict expected failure | **Any regression of that fix**, which has no other test | It races with a real timer, so an ordinary test would fail under load. It needs a simulated clock. |
+| Tests skip without a tmpfs, a user namespace or AVX2 | Their whole subject, on such a machine | A failure would depend on the machine's permissions and processor. |

@@ -9,13 +9,15 @@ from checker import check_record
 from record import Fault, RecordWriter, read_record
 from recorder import JOB_CYCLE, Recorder
 
-from support.cluster import Cluster
-from support.waiting import wait_until
+from support.cluster import BINARY, Cluster
+from support.waiting import DEFAULT_TIMEOUT_S, wait_until
 
 COLLECTION = "faults"
 REQUESTED_JOBS = ("import", "compact", "import_with_centroids", "full_compact", "train")
 # The running job, the requested ones and one cycle, and a racing import for each of the three.
 MAX_JOB_COUNT = 1 + len(REQUESTED_JOBS) + len(JOB_CYCLE) + 3
+REQUIRED_OPERATIONS = ("import", "compact", "full_compact", "train")
+IS_SANITIZER_BUILD = BINARY.parent.name in ("asan", "tsan")
 
 
 def list_endpoints(cluster: Cluster) -> list[str]:
@@ -112,19 +114,25 @@ class LoadedCluster:
     def _wait_for_each_job(self) -> None:
         """Requires that maintenance still works after the faults.
 
-        The timeout detects a stalled job. test_job_work.py bounds the cost of a job.
+        Each job has its own timeout. Without a sanitizer, each of REQUIRED_OPERATIONS must also
+        succeed within one timeout of the previous one. test_job_work.py bounds a job's searches.
         """
         start, jobs = time.monotonic(), self.recorder.finished_jobs
         first_index = len(jobs)
         self.recorder.request_jobs(*REQUESTED_JOBS)
-        missing_operations = {"import", "compact", "full_compact", "train"}
+        success_times: dict[str, float] = {}
         for index in range(first_index, first_index + MAX_JOB_COUNT):
             wait_until(lambda i=index: len(jobs) > i, f"a job ends after {jobs[index - 1 : index]}")
             if jobs[index].start > start and jobs[index].status == 200:
-                missing_operations.discard(jobs[index].operation)
-            if not missing_operations:
+                success_times.setdefault(jobs[index].operation, jobs[index].end)
+            if success_times.keys() >= set(REQUIRED_OPERATIONS):
                 break
-        assert not missing_operations, jobs[first_index:]
+        previous_time = start
+        for operation in REQUIRED_OPERATIONS:
+            assert operation in success_times, (operation, jobs[first_index:])
+            wait_s = success_times[operation] - previous_time
+            assert IS_SANITIZER_BUILD or wait_s <= DEFAULT_TIMEOUT_S, (operation, wait_s)
+            previous_time = max(previous_time, success_times[operation])
         print(f"each kind of job succeeded within {time.monotonic() - start:.1f} s")
 
     def _list_remaining_indexes(self) -> list[int]:

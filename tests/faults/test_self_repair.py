@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 from fault_schedule import flip_byte
 from loaded_cluster import LoadedCluster
+from record import LIST_COUNT
 from static_collection import STATIC_COLLECTION, create_static_collection, search_all_rows
 
 from support.cluster import Cluster
@@ -68,6 +69,8 @@ def test_moves_no_data_after_short_pause_or_restart(start_cluster, has_shards):
         collection = cluster.get_collection(STATIC_COLLECTION)
         collection.post("compact", full=True)
         collection.client.call("PATCH", collection.path, {"auto_compaction": True})
+    for segment in cluster.get_collection(STATIC_COLLECTION).describe()["segments"]:
+        assert (segment["list_end"] - segment["list_begin"] < LIST_COUNT) == has_shards, segment
     with LoadedCluster(cluster) as loaded:
         expected_placement = get_placement(loaded)
         node_id = min(expected_placement["log"])
