@@ -56,4 +56,5 @@ start shrinks with the list count and real data does not confirm it.
 ## On real nodes
 
 Four nodes with a budget of 1 GiB each retrained 4,096 lists on 200,000 Patches, whose sample has 614 MB. The rounds took 77 s on three shared cores, and a sampled node had at most 262 MB of anonymous memory.
-**Only two workers took part, because a source is not divided** and the rows were in two segments. A slow worker delays every round; its share does not move.
+**Only two workers took part, because a source is not divided** and the rows were in two segments. A slow worker delayed every round.
+[A later change](bug-large-training-uses-few-workers.md) moves its share, and uses more workers.

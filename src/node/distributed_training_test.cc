@@ -61,6 +61,16 @@ class DistributedTrainingTest : public testing::TestWithParam<uint64_t> {
     collection_.VerifyRows();
   }
 
+  std::string GetProgress() {
+    const proto::Job* job = FindNextJob(collection_.GetManifest());
+    return job == nullptr ? std::string() : job->progress();
+  }
+
+  [[nodiscard]] bool WaitForProgress(const std::string& text) {
+    return collection_.GetNodes().RunUntil(
+        [&] { return absl::StrContains(GetProgress(), text); }, 2min);
+  }
+
   MaintainedCollection collection_;
 };
 
@@ -72,25 +82,33 @@ TEST_P(DistributedTrainingTest, ImportsAndThenRetrainsWithoutALostWorker) {
   const auto job_id =
       collection_.Call(&Service::StartTraining, MaintainedCollection::kName, 0);
   ASSERT_OK(job_id);
-  const auto get_progress = [](const proto::Manifest& manifest) {
-    const proto::Job* job = FindNextJob(manifest);
-    return job == nullptr ? std::string() : job->progress();
-  };
-  const auto wait_for_progress = [&](const std::string& text) {
-    return collection_.WaitForManifest(
-        [&](const proto::Manifest& manifest) {
-          return absl::StrContains(get_progress(manifest), text);
-        },
-        2min);
-  };
-  ASSERT_TRUE(wait_for_progress("round 4 of 12 on 5 workers"));
+  ASSERT_TRUE(WaitForProgress("round 4 of 12 on 5 workers"));
   // The seeds spread the failure over the stages of a round.
   nodes.RunFor(GetParam() * 340ms);
   nodes.CrashNode((collection_.GetClientIndex() + 1) % kNodeCount);
 
-  ASSERT_TRUE(wait_for_progress("on 4 workers"));
-  EXPECT_FALSE(
-      absl::StrContains(get_progress(collection_.GetManifest()), "round 1 "));
+  ASSERT_TRUE(WaitForProgress("on 4 workers"));
+  EXPECT_FALSE(absl::StrContains(GetProgress(), "round 1 "));
+  nodes.GetExecutorDelays().background = {};
+  ASSERT_OK(collection_.WaitForJob(job_id));
+  VerifyModel();
+}
+
+TEST_P(DistributedTrainingTest, MovesTheRowsOfASlowWorker) {
+  ASSERT_OK(ImportClusters());
+  SimulatedNodes& nodes = collection_.GetNodes();
+  nodes.GetExecutorDelays().background = {100ms, 200ms};
+  const auto job_id =
+      collection_.Call(&Service::StartTraining, MaintainedCollection::kName, 0);
+  ASSERT_TRUE(WaitForProgress("round 2 of 12 on 5 workers"));
+  auto& executor = dynamic_cast<SimulatedExecutor&>(
+      nodes.GetContext((collection_.GetClientIndex() + 1) % kNodeCount)
+          .background_executor);
+  // Each stage of this worker would still end within its timeout.
+  executor.SetExtraDelay(5s);
+
+  ASSERT_TRUE(WaitForProgress("round 5 of 12 on 4 workers"));
+  executor.SetExtraDelay(0s);
   nodes.GetExecutorDelays().background = {};
   ASSERT_OK(collection_.WaitForJob(job_id));
   VerifyModel();

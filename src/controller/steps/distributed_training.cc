@@ -2,10 +2,14 @@
 
 #include <algorithm>
 #include <functional>
+#include <optional>
 #include <random>
 #include <utility>
 #include <vector>
 
+#include "base/logging.h"
+#include "controller/policy/source_assignment.h"
+#include "controller/steps/planning.h"
 #include "controller/steps/worker_calls.h"
 #include "metadata/task_methods.h"
 #include "routing/mini_batch.h"
@@ -17,10 +21,18 @@ using Request = proto::RunTrainingStageRequest;
 using StageResult = absl::StatusOr<proto::RunTrainingStageResponse>;
 
 // Each worker receives all centroids in each round. With fewer lists per worker
-// that takes longer than its share of the rows.
-constexpr size_t kListsPerWorker = 512;
+// that takes longer than its share of the rows, and a slice has few lists that
+// can split each other.
+constexpr size_t kListsPerWorker = 128;
 constexpr size_t kMinWorkerCount = 8;
-constexpr size_t kMaxWorkerCount = 128;
+
+// A worker is dismissed once its stage has taken this many times as long as
+// those of most others, and this long. That repeats the round.
+constexpr double kSlowFactor = 2;
+constexpr Duration kMinSlowDuration = 10s;
+constexpr double kFastWorkerShare = 0.7;
+// If more workers seem slow, they have a common cause.
+constexpr size_t kWorkersPerDismissal = 8;
 
 // Bounds the sources from which the model's builder samples rows.
 constexpr size_t kMaxBuilderSourceCount = 2048;
@@ -36,11 +48,14 @@ class Training {
         build_request_(request),
         training_id_(scope.term.GetLoop().GenerateRandomBits()),
         random_(request.seed()) {
-    const size_t count =
-        std::min({worker_ids.size(), input.sources.size(),
-                  std::clamp(request.list_count() / kListsPerWorker,
-                             kMinWorkerCount, kMaxWorkerCount)});
-    for (size_t i = 0; i < count; ++i) workers_.push_back({worker_ids[i]});
+    const size_t count = std::min(
+        {worker_ids.size(), input.sources.size(),
+         std::max(request.list_count() / kListsPerWorker, kMinWorkerCount)});
+    // Workers with adjacent IDs often share a machine.
+    for (size_t i = 0; i < count; ++i) {
+      workers_.push_back({worker_ids[i * worker_ids.size() / count]});
+    }
+    remaining_dismissal_count_ = (count / kWorkersPerDismissal) + 1;
   }
 
   Task<absl::StatusOr<proto::BuildModelResponse>> Train() {
@@ -72,11 +87,57 @@ class Training {
   struct Participant {
     NodeId node_id;
     proto::ListRange lists;
+    uint64_t row_count = 0;
   };
+
+  // Of the calls of one stage.
+  struct StageProgress {
+    MonotonicTime start_time;
+    size_t finished_count = 0;
+    std::optional<Duration> typical_duration;  // Of kFastWorkerShare of them.
+  };
+
+  // Returns whether to end the call of `worker`, which has taken `elapsed`.
+  bool DismissIfSlow(const Participant& worker, const StageProgress& progress,
+                     Duration elapsed) {
+    if (!may_dismiss_ || remaining_dismissal_count_ == 0 ||
+        !progress.typical_duration.has_value()) {
+      return false;
+    }
+    const double relative_load =
+        static_cast<double>(worker.row_count * workers_.size()) /
+        static_cast<double>(std::max<uint64_t>(live_row_count_, 1));
+    if (elapsed < kMinSlowDuration ||
+        elapsed < kSlowFactor * std::max(1.0, relative_load) *
+                      *progress.typical_duration) {
+      return false;
+    }
+    LogWarning("collection %s: node %s is slow at training; moving its rows",
+               scope_.term.GetCollection()->GetName(), worker.node_id);
+    --remaining_dismissal_count_;
+    return true;
+  }
+
+  Task<StageResult> CallStage(const Participant& worker, Request request,
+                              Duration timeout, StageProgress& progress) {
+    Scope scope = scope_;
+    scope.abandons_call = [&](const NodeId& /*node_id*/, Duration elapsed) {
+      return DismissIfSlow(worker, progress, elapsed);
+    };
+    StageResult result = co_await CallWorker(
+        scope, worker.node_id, kRunTrainingStage, std::move(request), timeout);
+    if (result.ok() && !progress.typical_duration.has_value() &&
+        ++progress.finished_count >= kFastWorkerShare * workers_.size()) {
+      progress.typical_duration =
+          scope_.term.GetLoop().GetTime() - progress.start_time;
+    }
+    co_return result;
+  }
 
   Task<std::vector<StageResult>> CallWorkers(
       Duration timeout, std::function<void(size_t, Request&)> set_stage) {
     EventLoop& loop = scope_.term.GetLoop();
+    StageProgress progress{loop.GetTime()};
     std::vector<Promise<StageResult>> calls;
     for (size_t i = 0; i < workers_.size(); ++i) {
       Request request;
@@ -86,8 +147,7 @@ class Training {
       // The sources of all workers together would stall the event loop.
       if (request.has_set_sources()) co_await SleepFor(loop, 1ms);
       calls.push_back(StartTask(
-          loop, CallWorker(scope_, workers_[i].node_id, kRunTrainingStage,
-                           std::move(request), timeout)));
+          loop, CallStage(workers_[i], std::move(request), timeout, progress)));
     }
     std::vector<StageResult> results;
     for (const auto& call : calls) results.push_back(co_await call);
@@ -126,12 +186,20 @@ class Training {
     std::vector<StageResult> results;
     for (size_t count = 0; count != workers_.size();) {
       count = workers_.size();
+      NodeIds worker_ids;
+      for (const Participant& worker : workers_) {
+        worker_ids.push_back(worker.node_id);
+      }
+      const auto manifest = scope_.term.GetManifest();
+      const auto assignments = co_await RunPlanning(
+          scope_.term, input_.sources.size(),
+          [&] { return AssignSources(*manifest, input_.sources, worker_ids); });
       results = co_await CallWorkers(
           EstimateTaskTimeout(scope_, input_.row_count / count, 0),
           [&](size_t index, Request& request) {
             Request::SetSources& stage = *request.mutable_set_sources();
             stage.set_creates_training(!has_centroids_);
-            for (size_t i = index; i < input_.sources.size(); i += count) {
+            for (const size_t i : assignments[index]) {
               *stage.add_sources() = input_.sources[i];
             }
           });
@@ -150,7 +218,8 @@ class Training {
     }
     uint64_t row_count = 0;
     for (uint32_t begin = 0, i = 0; i < workers_.size(); ++i) {
-      row_count += results[i]->live_row_count();
+      workers_[i].row_count = results[i]->live_row_count();
+      row_count += workers_[i].row_count;
       workers_[i].lists.set_begin(begin);
       begin = row_count == live_row_count_
                   ? list_count_
@@ -165,7 +234,10 @@ class Training {
       std::function<Task<absl::Status>()> run_attempt) {
     constexpr int kMaxAttempts = 4;
     for (int attempt = 1;; ++attempt) {
+      // Dismissals must not use up the attempts.
+      may_dismiss_ = attempt == 1;
       const absl::Status status = co_await run_attempt();
+      may_dismiss_ = false;
       if (status.ok() || IsPermanent(status) || workers_.empty() ||
           attempt == kMaxAttempts) {
         co_return status;
@@ -240,6 +312,8 @@ class Training {
   std::vector<Participant> workers_;
   uint64_t live_row_count_ = 0;
   uint64_t list_count_ = 0;
+  size_t remaining_dismissal_count_ = 0;
+  bool may_dismiss_ = false;
   bool has_centroids_ = false;  // Whether each worker has all of them.
 };
 

@@ -3,12 +3,14 @@
 #include <algorithm>
 #include <cmath>
 #include <memory>
+#include <string>
 #include <utility>
 #include <vector>
 
 #include "base/bytes.h"
 #include "metadata/manifest.h"
 #include "routing/centroid_index.h"
+#include "routing/compact_vectors.h"
 #include "routing/mini_batch.h"
 #include "worker/peer_methods.h"
 #include "worker/tasks/row_sample.h"
@@ -26,6 +28,9 @@ struct TrainingState {
   RowStream::RowSources sources;
   WeightedVectors centroids;
   ListMeans means;
+  // Whether int8 scores were accurate for the centroids of the last round. The
+  // next one then needs no more precise copies of them.
+  bool accepts_compact_centroids = false;
 };
 
 namespace {
@@ -92,7 +97,9 @@ absl::StatusOr<WeightedVectors> ParseVectors(
     const proto::ReadTrainingVectorsResponse& response) {
   WeightedVectors vectors = {
       {response.row_counts().begin(), response.row_counts().end()},
-      CopyFromBytes<float>(response.vectors())};
+      request.is_compact()
+          ? DecodeCompactVectors(response.vectors(), task.settings.dimension())
+          : CopyFromBytes<float>(response.vectors())};
   const size_t list_count = request.lists().end() - request.lists().begin();
   const size_t vector_count =
       vectors.row_counts.size() -
@@ -196,6 +203,7 @@ class Stage {
     request.mutable_lists()->set_begin(lists.begin);
     request.mutable_lists()->set_end(lists.end);
     request.set_reads_means(reads_means);
+    request.set_is_compact(!reads_means && state_.accepts_compact_centroids);
     const NodeContext& node = task_.context.node;
     const auto response = co_await task_.context.peer_rpc.Call(
         node_id, kReadTrainingVectors, request,
@@ -271,6 +279,7 @@ class Stage {
       return std::make_unique<CentroidIndex>(
           metric_, MatrixView{state_.centroids.values, dimension_});
     });
+    state_.accepts_compact_centroids = index->GetRule() != RoutingRule::kExact;
     RowStream stream(task_);
     SIVF_CO_RETURN_IF_ERROR(
         (co_await stream.AddSources(state_.sources)).status());
@@ -381,7 +390,10 @@ Task<absl::StatusOr<proto::ReadTrainingVectorsResponse>> ReadTrainingVectors(
   proto::ReadTrainingVectorsResponse response;
   response.mutable_row_counts()->Add(vectors.row_counts.begin(),
                                      vectors.row_counts.end());
-  response.mutable_vectors()->assign(ViewAsBytes(vectors.values));
+  response.set_vectors(
+      request.is_compact()
+          ? EncodeCompactly({vectors.values, task.settings.dimension()})
+          : std::string(ViewAsBytes(vectors.values)));
   co_return response;
 }
 
@@ -390,6 +402,7 @@ Task<absl::StatusOr<TrainedCentroids>> TakeTrainedCentroids(
   SIVF_CO_ASSIGN_OR_RETURN(const auto state,
                            FindTraining(task, request.training_id()));
   SIVF_CO_ASSIGN_OR_RETURN(const auto slot, AcquireStageSlot(*state));
+  state->accepts_compact_centroids = false;
   Stage stage(task, request.training_id(), *state);
   SIVF_CO_RETURN_IF_ERROR(co_await stage.FetchCentroids(request.slices()));
   task.context.trainings.erase(request.training_id());
