@@ -25,7 +25,7 @@ could not touch a locked segment, and the open transaction kept the change histo
 - **Writes.** The k-means runs without a transaction. Its segments are only reserved against merges, so folds go on. A step that nearly fills the change history is
   aborted, and repeated with a quarter of the bytes. If a step of one group is aborted too, the next ones are not, and writers get 429 once the history is full.
 - **New shards** come from a sample of 2,500 rows each. The rows of the first step are no sample: they are those of some old shards.
-- **Recall.** A calibration follows a step once it is stale and a minute has passed.
+- **Recall.** A calibration followed a step once it was stale and a minute had passed, [which lowered the recall](bug-retraining-keeps-two-model-levels.md).
 
 ## Options
 

@@ -162,22 +162,39 @@ TEST(KmeansTest, NumbersListsOnALineMonotonically) {
               std::ranges::is_sorted(centroids, std::greater()));
 }
 
-// Returns how many of `range_count` ranges of equal rows a query touches.
-double MeasureFanOut(const RoutingModel& model, MatrixView rows,
-                     size_t range_count) {
-  constexpr size_t kQueryCount = 1000;
-  constexpr size_t kProbeCount = 20;
+constexpr size_t kQueryCount = 1000;
+
+// Returns for each list its range, of `range_count` with equally many `rows`.
+std::vector<size_t> DivideLists(const RoutingModel& model, MatrixView rows,
+                                size_t range_count) {
   std::vector<size_t> ranges;
   for (size_t offset = 0; const size_t size : CountListSizes(model, rows)) {
     ranges.push_back((offset + size / 2) * range_count / rows.GetRowCount());
     offset += size;
   }
+  return ranges;
+}
+
+// Returns each pair of a query and such a range that it touches.
+std::set<std::pair<size_t, size_t>> FindTouchedRanges(const RoutingModel& model,
+                                                      MatrixView rows,
+                                                      size_t range_count) {
+  constexpr size_t kProbeCount = 20;
+  const std::vector<size_t> ranges = DivideLists(model, rows, range_count);
   const std::vector<ListId> lists =
       model.SelectLists(rows.GetRows(0, kQueryCount), kProbeCount);
   std::set<std::pair<size_t, size_t>> pairs;
   for (size_t i = 0; i < lists.size(); ++i)
     pairs.emplace(i / kProbeCount, ranges[lists[i]]);
-  return static_cast<double>(pairs.size()) / kQueryCount;
+  return pairs;
+}
+
+// Returns how many of those ranges a query touches.
+double MeasureFanOut(const RoutingModel& model, MatrixView rows,
+                     size_t range_count) {
+  return static_cast<double>(
+             FindTouchedRanges(model, rows, range_count).size()) /
+         kQueryCount;
 }
 
 TEST(KmeansTest, DivisionLowersTheWorkersAndShardsThatAQueryTouches) {
@@ -195,6 +212,35 @@ TEST(KmeansTest, DivisionLowersTheWorkersAndShardsThatAQueryTouches) {
     EXPECT_LT(MeasureFanOut(*divided, sample, range_count),
               0.95 * MeasureFanOut(*plain, sample, range_count));
   }
+}
+
+TEST(KmeansTest, SecondModelIsProbedOnTheWorkersOfThePreviousOne) {
+  constexpr size_t kHighDimension = 6;
+  constexpr size_t kWorkerCount = 20;
+  const std::vector<float> values =
+      GenerateTestRows(Distribution::kNormal, 20'000, kHighDimension, 1);
+  const MatrixView sample = {values, kHighDimension};
+  ThreadPool pool("kmeans", 2);
+  const auto previous = TrainRoutingModel(Metric::kL2, sample, 800, /*seed=*/1,
+                                          pool, {kWorkerCount, 2})
+                            .value();
+  const std::vector<size_t> shards =
+      DivideLists(*previous, sample, 2 * kWorkerCount);
+  std::vector<ListId> boundaries;
+  for (size_t shard = 0; shard <= 2 * kWorkerCount; ++shard) {
+    boundaries.push_back(std::ranges::lower_bound(shards, shard) -
+                         shards.begin());
+  }
+  const auto model =
+      TrainRoutingModel(Metric::kL2, sample, 900, /*seed=*/2, pool,
+                        {kWorkerCount, 2, previous.get(), boundaries})
+          .value();
+  auto pairs = FindTouchedRanges(*previous, sample, kWorkerCount);
+  const size_t previous_count = pairs.size();
+  auto new_pairs = FindTouchedRanges(*model, sample, kWorkerCount);
+  EXPECT_LT(new_pairs.size(), 1.1 * previous_count);
+  pairs.merge(new_pairs);
+  EXPECT_LT(pairs.size(), 1.4 * previous_count);
 }
 
 RC_GTEST_PROP(KmeansTest, PartitionIsAPermutationForAnyDivision, ()) {

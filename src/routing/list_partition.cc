@@ -1,8 +1,10 @@
 #include "routing/list_partition.h"
 
 #include <algorithm>
+#include <array>
 #include <cmath>
-#include <ranges>
+#include <numeric>
+#include <utility>
 
 #include "routing/centroid_index.h"
 #include "routing/clustering.h"
@@ -26,8 +28,17 @@ constexpr double kRowImbalanceWeight = 0.1;
 // weight.
 constexpr int kBalancingPassCount = 6;
 
-// Queries times ranges. This bounds the time and the memory, to 128 MiB.
-constexpr size_t kMaxTableSize = size_t{1} << 25;
+// Lists times ranges. This bounds the time.
+constexpr size_t kMaxTableSize = size_t{1} << 27;
+
+// By the number of a query's lists in a range.
+constexpr auto kTouchProbabilities = [] {
+  std::array<float, kMaxProbeCount + 1> probabilities{};
+  for (size_t i = 1; i < probabilities.size(); ++i) {
+    probabilities[i] = 1 - (kSkipProbability * (1 - probabilities[i - 1]));
+  }
+  return probabilities;
+}();
 
 // Returns for each list the queries that probe it.
 ClusterPartition FindProbingQueries(Metric metric, MatrixView centroids,
@@ -43,6 +54,34 @@ ClusterPartition FindProbingQueries(Metric metric, MatrixView centroids,
   return {queries, lists, list_count};
 }
 
+// Returns for each list where the previous model stores its centroid, from 0
+// for the first row to 1. Returns nothing if the rows have moved so far that
+// this would give one worker too many.
+std::vector<double> FindPreviousPositions(MatrixView centroids,
+                                          std::span<const double> row_weights,
+                                          const ListDivision& division) {
+  constexpr double kMaxWorkerLoad = 3;
+  const std::span boundaries = division.previous_boundaries;
+  if (division.previous_model == nullptr || boundaries.size() < 2) return {};
+  const auto shard_count = static_cast<double>(boundaries.size() - 1);
+  const auto worker_count = static_cast<double>(division.worker_count);
+  std::vector<double> positions;
+  std::vector<double> loads(division.worker_count);
+  for (const ListId list : division.previous_model->AssignLists(centroids)) {
+    const auto shard = static_cast<double>(
+        std::upper_bound(boundaries.begin() + 1, boundaries.end() - 1, list) -
+        boundaries.begin() - 1);
+    const double position = (shard + 0.5) / shard_count;
+    loads[static_cast<size_t>(position * worker_count)] +=
+        row_weights[positions.size()];
+    positions.push_back(position);
+  }
+  const double total = std::accumulate(loads.begin(), loads.end(), 0.0);
+  if (std::ranges::max(loads) * worker_count > kMaxWorkerLoad * total)
+    return {};
+  return positions;
+}
+
 // Cuts a sequence of lists into ranges, then repeatedly moves each list to the
 // range where it costs least.
 class RangeRefiner {
@@ -52,10 +91,18 @@ class RangeRefiner {
       : probing_queries_(probing_queries),
         row_weights_(row_weights),
         loads_(range_count),
-        skip_probabilities_(row_weights.size() * range_count, 1),
+        max_touch_count_(std::min(range_count, kMaxProbeCount)),
+        touches_(row_weights.size() * max_touch_count_),
+        touch_counts_(row_weights.size()),
         touch_costs_(range_count) {}
 
-  ClusterPartition DivideLists(RowIndexes lists) && {
+  // Unless `positions` is empty, it replaces the first cut: each list starts in
+  // the range at its position, within the sequence that `first_range` begins of
+  // `total_range_count`.
+  ClusterPartition DivideLists(RowIndexes lists,
+                               std::span<const double> positions,
+                               size_t first_range,
+                               size_t total_range_count) && {
     Load total;
     for (const uint32_t list : lists) total.Add(GetLoad(list), 1);
     const size_t range_count = loads_.size();
@@ -63,8 +110,12 @@ class RangeRefiner {
     double row_offset = 0;
     for (const uint32_t list : lists) {
       const double middle = row_offset + (row_weights_[list] / 2);
+      const double range =
+          positions.empty()
+              ? middle / total.rows * range_count
+              : (positions[list] * total_range_count) - first_range;
       ranges.push_back(
-          static_cast<uint32_t>(middle / total.rows * range_count));
+          static_cast<uint32_t>(std::clamp(range, 0.0, range_count - 1.0)));
       UpdateRange(ranges.back(), list, 1);
       row_offset += row_weights_[list];
     }
@@ -94,6 +145,16 @@ class RangeRefiner {
     double probes = 0;
   };
 
+  // A range that has some of a query's lists.
+  struct Touch {
+    uint16_t range = 0;
+    uint16_t list_count = 0;
+  };
+
+  std::span<Touch> GetTouches(size_t query) {
+    return {&touches_[query * max_touch_count_], touch_counts_[query]};
+  }
+
   Load GetLoad(uint32_t list) const {
     return {row_weights_[list],
             static_cast<double>(probing_queries_.GetRows(list).size())};
@@ -102,9 +163,18 @@ class RangeRefiner {
   // Adds `list` to `range` if `sign` is 1, and removes it if `sign` is -1.
   void UpdateRange(size_t range, uint32_t list, int sign) {
     loads_[range].Add(GetLoad(list), sign);
-    const float factor = sign > 0 ? kSkipProbability : 1 / kSkipProbability;
     for (const size_t query : probing_queries_.GetRows(list)) {
-      skip_probabilities_[(query * loads_.size()) + range] *= factor;
+      const std::span<Touch> touches = GetTouches(query);
+      const auto touch = std::ranges::find(touches, range, &Touch::range);
+      if (touch == touches.end()) {
+        ++touch_counts_[query];
+        GetTouches(query).back() = {static_cast<uint16_t>(range), 1};
+        continue;
+      }
+      touch->list_count += sign;
+      if (touch->list_count > 0) continue;
+      *touch = touches.back();
+      --touch_counts_[query];
     }
   }
 
@@ -112,22 +182,28 @@ class RangeRefiner {
     const std::span<float> costs = touch_costs_;
     std::ranges::fill(costs, 0);
     for (const size_t query : probing_queries_.GetRows(list)) {
-      const float* probabilities = &skip_probabilities_[query * costs.size()];
-      for (size_t i = 0; i < costs.size(); ++i) costs[i] += probabilities[i];
+      for (const Touch touch : GetTouches(query)) {
+        costs[touch.range] -= kTouchProbabilities[touch.list_count];
+      }
     }
     const Load load = GetLoad(list);
-    return std::ranges::min(
-        std::views::iota(size_t{0}, costs.size()), {}, [&](size_t range) {
-          return costs[range] + (prices.rows * load.rows * loads_[range].rows) +
-                 (prices.probes * load.probes * loads_[range].probes);
-        });
+    std::pair<double, size_t> cheapest = {HUGE_VAL, 0};  // Cost and range.
+    for (size_t range = 0; range < costs.size(); ++range) {
+      const double cost = costs[range] +
+                          (prices.rows * load.rows * loads_[range].rows) +
+                          (prices.probes * load.probes * loads_[range].probes);
+      if (cost < cheapest.first) cheapest = {cost, range};
+    }
+    return cheapest.second;
   }
 
   const ClusterPartition& probing_queries_;
   const std::span<const double> row_weights_;
-  std::vector<Load> loads_;                // Per range.
-  std::vector<float> skip_probabilities_;  // [query][range]
-  std::vector<float> touch_costs_;         // Scratch of FindCheapestRange.
+  std::vector<Load> loads_;  // Per range.
+  const size_t max_touch_count_;
+  std::vector<Touch> touches_;         // [query][max_touch_count_]
+  std::vector<uint8_t> touch_counts_;  // Per query.
+  std::vector<float> touch_costs_;     // Scratch of FindCheapestRange.
 };
 
 }  // namespace
@@ -145,13 +221,17 @@ std::vector<uint32_t> PartitionLists(Metric metric, MatrixView centroids,
   }
   const ClusterPartition queries =
       FindProbingQueries(metric, centroids, executor);
+  const std::vector<double> positions =
+      FindPreviousPositions(centroids, row_weights, division);
   const ClusterPartition workers =
       RangeRefiner(queries, row_weights, division.worker_count)
-          .DivideLists(order);
+          .DivideLists(order, positions, 0, division.worker_count);
   ParallelFor(executor, division.worker_count, [&](size_t worker) {
     const ClusterPartition shards =
         RangeRefiner(queries, row_weights, division.shards_per_worker)
-            .DivideLists(workers.GetRows(worker));
+            .DivideLists(workers.GetRows(worker), positions,
+                         worker * division.shards_per_worker,
+                         division.worker_count * division.shards_per_worker);
     std::ranges::copy(shards.sorted_rows,
                       order.data() + workers.offsets[worker]);
   });

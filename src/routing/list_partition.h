@@ -11,6 +11,7 @@
 #include "base/executor.h"
 #include "kernels/distance.h"
 #include "kernels/matrix.h"
+#include "routing/routing_model.h"
 
 namespace sivf {
 
@@ -19,6 +20,11 @@ namespace sivf {
 struct ListDivision {
   size_t worker_count = 1;
   size_t shards_per_worker = 1;
+  // Unless null, the model whose rows the lists will receive, and the first
+  // list of each of its shards, followed by its list count. The ranges then
+  // cover about the same regions as those shards do.
+  const RoutingModel* previous_model = nullptr;
+  std::span<const ListId> previous_boundaries;
 };
 
 // Returns a permutation of the lists in which those that a query probes lie in

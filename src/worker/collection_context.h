@@ -11,6 +11,7 @@
 #include "worker/files/row_run.h"
 #include "worker/read/load_counter.h"
 #include "worker/segment_overlay.h"
+#include "worker/transfer_pacer.h"
 
 namespace sivf {
 
@@ -58,6 +59,8 @@ struct CollectionContext : std::enable_shared_from_this<CollectionContext> {
   OverlayCache overlays;
   std::map<uint64_t, std::shared_ptr<RowRun>> runs;  // By run ID.
   LoadCounter load_counter{node.loop.GetTime()};
+  TransferPacer transfer_pacer{
+      load_counter, node.query_executor.GetConcurrency(), node.loop.GetTime()};
   LogIndex required_index = 0;  // The highest `min_index` of any task.
   uint64_t max_training_sample_bytes = UINT64_MAX;  // See WorkerOptions.
   std::map<uint64_t, std::shared_ptr<TrainingState>> trainings;  // By ID.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/async.h"
+#include "worker/transfer_pacer.h"
 
 namespace sivf {
 
@@ -15,8 +16,17 @@ Throttle::Throttle(EventLoop& loop, uint64_t bytes_per_second,
       disk_priority_(disk_priority),
       next_admission_time_(loop.GetTime()) {}
 
+bool Throttle::IsPaced() const {
+  return pacer_ != nullptr && loop_.GetTime() < pacing_end_time_ &&
+         pacer_->IsLimiting(loop_.GetTime());
+}
+
 Task<absl::Status> Throttle::AdmitBytes(uint64_t byte_count) {
   admitted_byte_count_ += byte_count;
+  if (IsPaced()) {
+    const MonotonicTime now = loop_.GetTime();
+    co_await SleepFor(loop_, pacer_->ReserveBytes(byte_count, now) - now);
+  }
   if (bytes_per_second_ == 0) co_return CheckCancellation();
   constexpr Duration kCancellationPollInterval = 1s;
   const MonotonicTime admission_time =
@@ -34,8 +44,9 @@ Task<absl::Status> Throttle::AdmitBytes(uint64_t byte_count) {
 uint64_t Throttle::LimitBurst(uint64_t max_byte_count) const {
   // Occupies a gigabit link for 2 ms.
   constexpr uint64_t kMaxBurstBytes = uint64_t{256} << 10;
-  return bytes_per_second_ == 0 ? max_byte_count
-                                : std::min(max_byte_count, kMaxBurstBytes);
+  return bytes_per_second_ == 0 && !IsPaced()
+             ? max_byte_count
+             : std::min(max_byte_count, kMaxBurstBytes);
 }
 
 }  // namespace sivf

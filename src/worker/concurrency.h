@@ -15,6 +15,8 @@
 
 namespace sivf {
 
+class TransferPacer;
+
 // Limits the rate and the disk space of, and cancels, operations that process
 // files in chunks.
 class Throttle {
@@ -24,6 +26,12 @@ class Throttle {
   Throttle(EventLoop& loop, uint64_t bytes_per_second,
            std::function<absl::Status()> check_cancellation,
            DiskPriority disk_priority = DiskPriority::kReclamation);
+
+  // Also obeys `pacer` until `end_time`. Retains it.
+  void SetPacer(TransferPacer& pacer, MonotonicTime end_time) {
+    pacer_ = &pacer;
+    pacing_end_time_ = end_time;
+  }
 
   // Waits until the earlier bytes are within the limit, then accounts for
   // `byte_count` more. Yields the result of `check_cancellation`.
@@ -38,12 +46,16 @@ class Throttle {
   uint64_t GetAdmittedByteCount() const { return admitted_byte_count_; }
 
  private:
+  bool IsPaced() const;
+
   EventLoop& loop_;
   uint64_t bytes_per_second_;
   std::function<absl::Status()> check_cancellation_;
   DiskPriority disk_priority_;
   MonotonicTime next_admission_time_;
   uint64_t admitted_byte_count_ = 0;
+  TransferPacer* pacer_ = nullptr;
+  MonotonicTime pacing_end_time_;
 };
 
 // Awaits `task` and stores its value in `output`.

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 
 #include "controller/policy/compaction_policy.h"
 #include "controller/policy/shard_policy.h"
@@ -50,6 +51,14 @@ constexpr double kMaxLevelIncrease = 32;
 // then say less about the hits. See
 // journal/bug-dot-recall-falls-in-retraining.md.
 constexpr EffortLevel kUnsummarizedDotHeadroom = 4;
+
+// Each of several models also scans the ranks that the others select, and with
+// their cutoff. So levels that were fitted on them are too low for one. See
+// journal/bug-retraining-keeps-two-model-levels.md.
+constexpr EffortLevel kSeveralModelsHeadroom = 6;
+
+// Two trainings on the same rows differ, and a sample's summaries are noisy.
+constexpr EffortLevel kMinNewModelHeadroom = 1;
 
 // A level that was fitted without a limit of lists says nothing about that
 // limit. This one has twice the lists that 80M and 300M rows needed.
@@ -102,25 +111,46 @@ bool RepeatsFirstCalibration(const proto::Manifest& manifest) {
          CountUnmarkedRows(manifest) + max_change >= calibration.row_count();
 }
 
+bool WasFittedOnSeveralModels(const proto::Calibration& calibration) {
+  return calibration.fingerprints_size() > 1;
+}
+
 using Levels = google::protobuf::RepeatedField<EffortLevel>;
 
-// Returns the levels of a new model of `list_count` lists.
+// Returns the levels of a new model of `list_count` lists. If it
+// `is_probed_separately`, it keeps the rule of the present model.
 Levels EstimateLevels(const proto::Manifest& manifest, Levels levels,
-                      uint32_t list_count) {
+                      uint32_t list_count, bool is_probed_separately = false) {
   const uint32_t old_list_count = GetLargestModel(manifest).list_count();
-  const bool gains_limit =
-      HasListLimit(CountUnmarkedRows(manifest),
-                   std::max(list_count, old_list_count)) &&
-      (!HasListLimit(manifest.calibration().row_count(), old_list_count) ||
-       manifest.calibration().selected_shard_count() > 0);
+  const bool has_limit = HasListLimit(
+      CountUnmarkedRows(manifest),
+      is_probed_separately ? list_count : std::max(list_count, old_list_count));
+  const bool keeps_limit =
+      has_limit &&
+      HasListLimit(manifest.calibration().row_count(), old_list_count) &&
+      (is_probed_separately ||
+       manifest.calibration().selected_shard_count() == 0);
+  const bool gains_limit = has_limit && !keeps_limit;
   const double doubling_count =
       std::log2(static_cast<double>(list_count) / old_list_count);
+  // At this rate, a limit remains the same share of the lists.
+  const double levels_per_doubling =
+      is_probed_separately && keeps_limit &&
+              std::ranges::all_of(
+                  levels,
+                  [](EffortLevel level) { return level <= kMaxEstimatedLevel; })
+          ? kLevelsPerHalving
+          : kLevelsPerDoublingOfLists;
   auto increase = static_cast<EffortLevel>(std::ceil(std::clamp(
-      kLevelsPerDoublingOfLists * doubling_count, 0.0, kMaxLevelIncrease)));
+      levels_per_doubling * doubling_count, 0.0, kMaxLevelIncrease)));
+  if (is_probed_separately) increase = std::max(increase, kMinNewModelHeadroom);
   // Provisional levels have that headroom already.
   if (GetMetric(manifest.settings()) == Metric::kDot &&
       !manifest.calibration().fingerprints().empty()) {
     increase += kUnsummarizedDotHeadroom;
+  }
+  if (WasFittedOnSeveralModels(manifest.calibration())) {
+    increase += kSeveralModelsHeadroom;
   }
   for (EffortLevel& level : levels) {
     // The level 0 stands for kUnboundedLevel, so a lower sum is no increase.
@@ -153,6 +183,8 @@ proto::Calibration MakeCalibration(const proto::Manifest& manifest,
   calibration.DiscardUnknownFields();
   calibration.clear_margin();
   calibration.clear_replayed_margins();
+  calibration.clear_previous();
+  calibration.clear_previous_shard_boundaries();
   const uint32_t shard_count =
       fitted.pruning.has_value() ? CountSelectedShards(manifest) : 0;
   // Another rule changes the probe count without any drift.
@@ -230,9 +262,46 @@ proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
       EstimateLevels(manifest, previous.stored_row_levels(), list_count);
   *calibration.mutable_central_levels() =
       EstimateLevels(manifest, previous.central_levels(), list_count);
-  SetPruning(GetPruning(previous), calibration);
+  std::optional<ListPruning> pruning = GetPruning(previous);
+  if (pruning.has_value() && WasFittedOnSeveralModels(previous)) {
+    pruning->cutoff_increase = kWidestPruning.cutoff_increase;
+  }
+  SetPruning(pruning, calibration);
   *calibration.mutable_center() = previous.center();
   calibration.set_central_distance(previous.central_distance());
+  return calibration;
+}
+
+proto::Calibration MakeRetrainingCalibration(const proto::Manifest& manifest,
+                                             const proto::ModelInfo& model,
+                                             std::string list_summaries) {
+  const proto::Calibration& previous = manifest.calibration();
+  const uint32_t list_count = model.list_count();
+  proto::Calibration calibration =
+      MakeProvisionalCalibration(manifest, list_count);
+  if (manifest.models_size() != 1 || manifest.segments().empty() ||
+      !HasCurrentLevels(manifest) ||
+      previous.summary_fingerprint() != manifest.current_fingerprint()) {
+    return calibration;
+  }
+  const double growth = std::max(
+      1.0, static_cast<double>(list_count) / manifest.models(0).list_count());
+  calibration.set_probe_count(std::min<uint32_t>(
+      list_count,
+      std::ceil(growth * previous.probe_count() *
+                std::exp2(double{kMinNewModelHeadroom} / kLevelsPerHalving))));
+  *calibration.mutable_stored_row_levels() =
+      EstimateLevels(manifest, previous.stored_row_levels(), list_count,
+                     /*is_probed_separately=*/true);
+  calibration.set_selected_shard_count(previous.selected_shard_count());
+  calibration.set_target_recall(previous.target_recall());
+  calibration.set_summary_fingerprint(model.fingerprint());
+  calibration.set_list_summaries(std::move(list_summaries));
+  *calibration.mutable_previous() = previous;
+  if (manifest.shard_map().fingerprint() == manifest.current_fingerprint()) {
+    *calibration.mutable_previous_shard_boundaries() =
+        manifest.shard_map().boundaries();
+  }
   return calibration;
 }
 

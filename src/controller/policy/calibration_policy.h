@@ -5,6 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "probing/effort.h"
@@ -54,5 +55,12 @@ uint64_t ChooseCalibrationQueryCount(const proto::Manifest& manifest,
 // and still needs a measurement.
 proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
                                               uint32_t list_count);
+
+// The same for the first step of a retraining into `model`, whose lists will
+// have the encoded `list_summaries`. If the collection has one calibrated
+// model, that keeps its calibration, and the new one inherits its rule.
+proto::Calibration MakeRetrainingCalibration(const proto::Manifest& manifest,
+                                             const proto::ModelInfo& model,
+                                             std::string list_summaries);
 
 }  // namespace sivf

@@ -48,6 +48,18 @@ TEST(CalibrationPolicyTest, ProvisionalLevelsGrowWithTheListCount) {
   EXPECT_TRUE(NeedsCalibration(manifest, 0.1));
 }
 
+TEST(CalibrationPolicyTest, ProvisionalLevelsExceedThoseOfSeveralModels) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_models(0)->set_list_count(1000);
+  AddTestSegment(manifest, 2'000'000);
+  AddTestSegment(manifest, 1000).set_fingerprint("b");
+  *manifest.mutable_calibration() =
+      MakeCalibration(manifest, {{3}, {}, 5, ListPruning{1, 0}});
+  const auto calibration = MakeProvisionalCalibration(manifest, 1000);
+  EXPECT_THAT(calibration.stored_row_levels(), testing::ElementsAre(9));
+  EXPECT_EQ(calibration.cutoff_increase(), kWidestPruning.cutoff_increase);
+}
+
 TEST(CalibrationPolicyTest, ProvisionalLevelsRiseIfTheModelGainsAListLimit) {
   for (const auto& [old_list_count, expected_level] :
        {std::pair(4000, 12), {4100, 4}}) {
@@ -58,6 +70,31 @@ TEST(CalibrationPolicyTest, ProvisionalLevelsRiseIfTheModelGainsAListLimit) {
     EXPECT_THAT(MakeProvisionalCalibration(manifest, 4200).stored_row_levels(),
                 testing::ElementsAre(expected_level));
   }
+}
+
+TEST(CalibrationPolicyTest, RetrainingKeepsTheRuleAndThePreviousCalibration) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_models(0)->set_list_count(8000);
+  AddTestSegment(manifest, 300'000'000);
+  proto::Calibration& previous = *manifest.mutable_calibration();
+  previous = MakeCalibration(manifest, {{8}, {}, 100});
+  previous.set_summary_fingerprint("a");
+  previous.set_selected_shard_count(320);
+  proto::ModelInfo model;
+  model.set_fingerprint("b");
+  for (const auto& [list_count, expected_level] :
+       {std::pair(8000, 9), {16'000, 12}}) {
+    model.set_list_count(list_count);
+    const auto calibration = MakeRetrainingCalibration(manifest, model, "s");
+    EXPECT_THAT(calibration.stored_row_levels(),
+                testing::ElementsAre(expected_level));
+    EXPECT_EQ(calibration.selected_shard_count(), 320);
+    EXPECT_LT(calibration.probe_count(), list_count / 64);
+    EXPECT_EQ(calibration.previous().SerializeAsString(),
+              previous.SerializeAsString());
+  }
+  manifest.add_models()->set_fingerprint("c");
+  EXPECT_FALSE(MakeRetrainingCalibration(manifest, model, "s").has_previous());
 }
 
 TEST(CalibrationPolicyTest, FirstPruningShowsNoDriftAndOutlastsTheModel) {

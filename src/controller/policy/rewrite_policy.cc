@@ -87,8 +87,8 @@ std::vector<PlacementGroup> SelectStepGroups(const proto::Manifest& manifest,
     const auto& holders = group.GetAnchor().node_ids();
     const auto has_room = [&](const NodeId& node_id) {
       return taken[node_id] == 0 ||
-             static_cast<double>(taken[node_id] + byte_count) <=
-                 share * static_cast<double>(stored[node_id]);
+             static_cast<double>((2 * taken[node_id]) + byte_count) <
+                 2 * share * static_cast<double>(stored[node_id]);
     };
     if (!selected.empty() && (total_count + byte_count > max_byte_count ||
                               !std::ranges::all_of(holders, has_room))) {

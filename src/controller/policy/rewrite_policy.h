@@ -27,7 +27,8 @@ struct RemainingGroups {
 
 // Returns the groups of the next step: at least one if any remains, and
 // otherwise at most `max_byte_count` bytes. A worker has at most one of them,
-// or its share of those bytes. The groups of the fullest workers go first.
+// or the count nearest to its share of those bytes. The groups of the fullest
+// workers go first.
 std::vector<PlacementGroup> SelectStepGroups(const proto::Manifest& manifest,
                                              RemainingGroups remaining,
                                              uint64_t max_byte_count);

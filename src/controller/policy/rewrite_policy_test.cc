@@ -2,6 +2,7 @@
 
 #include <climits>
 
+#include "absl/strings/str_cat.h"
 #include "base/test_support.h"
 #include "controller/policy/test_manifest.h"
 
@@ -51,6 +52,15 @@ TEST(RewritePolicyTest, SpreadsAStepOverTheWorkers) {
   for (int i = 0; i < 4; ++i) AddTestSegment(manifest, 10, {"n2", "n3"});
   EXPECT_THAT(SelectIds(manifest, 22),
               UnorderedElementsAre(testing::Le(4), testing::Gt(4)));
+}
+
+TEST(RewritePolicyTest, FillsAStepAlthoughNoShareHasTwoWholeSegments) {
+  proto::Manifest manifest = MakeTestManifest();
+  for (int i = 0; i < 160; ++i) {
+    AddTestSegment(manifest, 10,
+                   {absl::StrCat("a", i % 10), absl::StrCat("b", i % 10)});
+  }
+  EXPECT_THAT(SelectIds(manifest, 160), testing::SizeIs(16));
 }
 
 TEST(RewritePolicyTest, SmallOrDisjointSegmentsDoNotOverlap) {

@@ -1,7 +1,9 @@
 #include "controller/policy/shard_policy.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
+#include <string_view>
 #include <utility>
 
 #include "controller/policy/compaction_policy.h"
@@ -184,6 +186,24 @@ std::vector<NodeIds> PlaceShards(size_t shard_count, const NodeIds& workers,
     }
   }
   return holders;
+}
+
+NodeIds OrderWorkersByShards(const proto::Manifest& manifest, NodeIds workers) {
+  // Per worker, the indexes of the shards whose first holder it is.
+  std::map<NodeId, std::vector<size_t>> shard_indexes;
+  const ShardLayout layout(manifest);
+  for (size_t i = 0; i < layout.GetShards().size(); ++i) {
+    const NodeIds holders = layout.GetShards()[i].GetHolders();
+    if (!holders.empty()) shard_indexes[holders.front()].push_back(i);
+  }
+  if (shard_indexes.empty()) return workers;
+  std::ranges::sort(workers, {}, [&](const NodeId& node_id) {
+    const std::vector<size_t>& indexes = shard_indexes[node_id];
+    // The median disregards a shard that a repair has moved.
+    return std::pair(indexes.empty() ? SIZE_MAX : indexes[indexes.size() / 2],
+                     std::string_view(node_id));
+  });
+  return workers;
 }
 
 std::vector<NodeIds> SpreadShards(std::vector<NodeIds> shards,

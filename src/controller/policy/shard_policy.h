@@ -69,6 +69,11 @@ ListBoundaries DivideIntoSegments(const ListSizes& sizes, ListId begin,
 std::vector<NodeIds> PlaceShards(size_t shard_count, const NodeIds& workers,
                                  size_t replication_factor);
 
+// Returns `workers` in the order in which they are first holders of the present
+// shards, and then the others. PlaceShards then keeps each region of the
+// vectors on its workers.
+NodeIds OrderWorkersByShards(const proto::Manifest& manifest, NodeIds workers);
+
 // Replaces each holder of `shards` that repeats a zone by the worker with the
 // fewest shards in another zone, if there is one. Keeps the first holders.
 std::vector<NodeIds> SpreadShards(std::vector<NodeIds> shards,

@@ -132,5 +132,23 @@ TEST(ShardPolicyTest, PlacesEqualCopyCountsOnDistinctHolders) {
   }
 }
 
+TEST(ShardPolicyTest, OrdersWorkersAsTheFirstHoldersOfTheShards) {
+  proto::Manifest manifest = MakeTestManifest();
+  manifest.mutable_models(0)->set_list_count(9);
+  manifest.mutable_shard_map()->set_fingerprint("a");
+  manifest.mutable_shard_map()->add_boundaries(0);
+  // A repair has moved the first shard.
+  for (ListId list_id = 0; const char* first_holder :
+                           {"b", "c", "c", "a", "a", "a", "b", "b", "b"}) {
+    proto::SegmentInfo& segment =
+        AddTestSegment(manifest, 10, {first_holder, "d"});
+    segment.set_list_begin(list_id++);
+    segment.set_list_end(list_id);
+    manifest.mutable_shard_map()->add_boundaries(list_id);
+  }
+  EXPECT_THAT(OrderWorkersByShards(manifest, {"d", "a", "b", "c"}),
+              ElementsAre("c", "a", "b", "d"));
+}
+
 }  // namespace
 }  // namespace sivf

@@ -2,28 +2,27 @@
 
 #include <algorithm>
 #include <memory>
+#include <string>
 #include <utility>
 #include <vector>
 
+#include "controller/policy/calibration_policy.h"
 #include "controller/policy/training_policy.h"
-#include "controller/procedures/calibrate.h"
 #include "controller/procedures/flush.h"
 #include "controller/procedures/shuffle.h"
 #include "controller/steps/build_step.h"
 #include "controller/steps/planning.h"
 #include "metadata/manifest.h"
 #include "metadata/segment_limits.h"
+#include "probing/list_statistics.h"
 
 namespace sivf {
 namespace {
 
 // The sizes of the new shards then have a standard error of 2%.
 constexpr double kSampledRowsPerShard = 2500;
-
-// A calibration may follow a step after this time without one, and does so if
-// it is stale by this share. More of them would cost more than the steps.
-constexpr Duration kCalibrationInterval = 60s;
-constexpr double kStepAddedShare = 0.1;
+// And those of the lists one of 10%.
+constexpr double kSampledRowsPerList = 100;
 
 // Returns the current model if a step of the job has committed it, or null.
 const proto::ModelInfo* FindCommittedModel(const proto::Manifest& manifest,
@@ -67,11 +66,25 @@ Task<absl::StatusOr<proto::ModelInfo>> TrainModel(const Scope& job,
       *FindModel(*manifest, manifest->current_fingerprint()));
 }
 
+// Returns the summaries of the lists once they have all rows.
+std::string SummarizeSample(const ListMeasurements& sample, double fraction) {
+  std::vector<ListSummary> summaries;
+  for (size_t i = 0; i < sample.row_counts.size(); ++i) {
+    summaries.push_back(
+        {static_cast<float>(static_cast<double>(sample.row_counts[i]) /
+                            fraction),
+         static_cast<float>(sample.radii[i])});
+  }
+  return EncodeListSummaries(summaries);
+}
+
 // Divides the lists of `model` by a sample of the reserved `segments`. The rows
 // of one step would be no such sample, since they are those of some old shards.
+// Sets `list_summaries` if it takes a sample.
 Task<absl::StatusOr<ShardPlan>> PlanNewShards(const Scope& job,
                                               const Segments& segments,
-                                              const proto::ModelInfo& model) {
+                                              const proto::ModelInfo& model,
+                                              std::string& list_summaries) {
   const auto manifest = job.term.GetManifest();
   const auto count_shards = [&](double row_count) {
     return ChooseShardCount(manifest->settings(), model.list_count(),
@@ -83,15 +96,17 @@ Task<absl::StatusOr<ShardPlan>> PlanNewShards(const Scope& job,
   if (!IsShardingAutomatic(*manifest) || max_shard_count < 2) {
     co_return ShardPlan{model};
   }
-  const double fraction =
-      std::min(1.0, kSampledRowsPerShard *
-                        static_cast<double>(max_shard_count) / row_count);
+  const double sample_size =
+      std::max(kSampledRowsPerShard * static_cast<double>(max_shard_count),
+               kSampledRowsPerList * model.list_count());
+  const double fraction = std::min(1.0, sample_size / row_count);
   std::vector<TaskInput> inputs = co_await RunPlanning(
       job.term, segments.size(), [&] { return MakeInputPerSegment(segments); });
   SIVF_CO_ASSIGN_OR_RETURN(
-      const std::vector<uint64_t> row_counts,
-      co_await SampleListRowCounts(job, std::move(inputs), model, fraction));
-  const ListSizes sizes(row_counts);
+      const ListMeasurements sample,
+      co_await SampleLists(job, std::move(inputs), model, fraction));
+  list_summaries = SummarizeSample(sample, fraction);
+  const ListSizes sizes(sample.row_counts);
   // Replaced rows are in the tail, and return to the shards.
   const size_t shard_count = count_shards(
       (static_cast<double>(sizes.CountRows(0, sizes.GetListCount())) /
@@ -106,9 +121,13 @@ Task<absl::StatusOr<ShardPlan>> PlanNewShards(const Scope& job,
 class Retraining {
  public:
   // The segments up to `max_source_id` are rewritten even if they have that
-  // model.
-  Retraining(const Scope& job, ShardPlan plan, SegmentId max_source_id)
-      : job_(job), plan_(std::move(plan)), max_source_id_(max_source_id) {}
+  // model. `list_summaries` are its encoded ones, or empty.
+  Retraining(const Scope& job, ShardPlan plan, SegmentId max_source_id,
+             std::string list_summaries = "")
+      : job_(job),
+        plan_(std::move(plan)),
+        max_source_id_(max_source_id),
+        list_summaries_(std::move(list_summaries)) {}
 
   Task<absl::Status> RewriteSources() {
     co_return co_await runner_.RunSteps(
@@ -163,6 +182,10 @@ class Retraining {
     proto::CommitTransactions edit;
     if (manifest->current_fingerprint() != plan_.model.fingerprint()) {
       AddModelToEdit(*manifest, plan_.model, edit);
+      if (edit.has_calibration() && !list_summaries_.empty()) {
+        *edit.mutable_calibration() =
+            MakeRetrainingCalibration(*manifest, plan_.model, list_summaries_);
+      }
       edit.set_current_fingerprint(plan_.model.fingerprint());
     }
     *edit.mutable_shard_map() = plan_.MakeShardMap();
@@ -194,17 +217,7 @@ class Retraining {
     proto::CommitTransactions edit = MakeEdit();
     RemoveSegments(transaction.GetSegments(), edit);
     transaction.AddSegments(std::move(outputs), edit);
-    SIVF_CO_RETURN_IF_ERROR(co_await transaction.Commit(std::move(edit)));
-    // Searches would otherwise use the estimated levels until the last step. A
-    // lost model cannot be searched, and a failure only leaves those levels.
-    EventLoop& loop = job_.term.GetLoop();
-    if (job_.term.GetManifest()->models_size() > 1 &&
-        !IsModelReplacement(job_) &&
-        loop.GetTime() >= calibration_time_ + kCalibrationInterval) {
-      (co_await UpdateCalibration(job_, kStepAddedShare)).IgnoreError();
-      calibration_time_ = loop.GetTime();
-    }
-    co_return absl::OkStatus();
+    co_return co_await transaction.Commit(std::move(edit));
   }
 
   // Each step has left a segment in each shard.
@@ -221,8 +234,8 @@ class Retraining {
   const Scope& job_;
   const ShardPlan plan_;
   const SegmentId max_source_id_;
+  const std::string list_summaries_;
   StepRunner runner_{job_};
-  MonotonicTime calibration_time_ = job_.term.GetLoop().GetTime();
 };
 
 Task<absl::Status> StartRetraining(const Scope& job, uint32_t list_count) {
@@ -237,9 +250,12 @@ Task<absl::Status> StartRetraining(const Scope& job, uint32_t list_count) {
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::ModelInfo model,
       co_await TrainModel(job, segments, transaction->GetId(), list_count));
-  SIVF_CO_ASSIGN_OR_RETURN(ShardPlan plan,
-                           co_await PlanNewShards(job, segments, model));
-  Retraining retraining(job, std::move(plan), max_id);
+  std::string list_summaries;
+  SIVF_CO_ASSIGN_OR_RETURN(
+      ShardPlan plan,
+      co_await PlanNewShards(job, segments, model, list_summaries));
+  Retraining retraining(job, std::move(plan), max_id,
+                        std::move(list_summaries));
   co_return co_await retraining.RewriteAndPublish(/*is_resumed=*/false);
 }
 

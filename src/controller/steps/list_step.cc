@@ -19,35 +19,41 @@ Task<absl::Status> AddMeasurements(const Scope& scope, NodeId node_id,
       const proto::CountListRowsResponse response,
       co_await CallWorker(scope, node_id, kCountListRows, std::move(request),
                           EstimateTaskTimeout(scope, 0, 0)));
-  // The rows of a list that was not counted would not be rewritten.
-  if (std::cmp_not_equal(response.list_row_counts_size(),
-                         lists.row_counts.size()) ||
-      response.list_radii_size() != response.list_row_counts_size()) {
-    co_return absl::InternalError(
-        absl::StrFormat("node %s counted %d lists and %d radii, expected %d",
-                        node_id, response.list_row_counts_size(),
-                        response.list_radii_size(), lists.row_counts.size()));
-  }
-  for (int i = 0; i < response.list_row_counts_size(); ++i) {
-    const uint64_t row_count = response.list_row_counts(i);
-    if (row_count == 0) continue;
-    lists.row_counts[i] += row_count;
-    lists.radii[i] += (response.list_radii(i) - lists.radii[i]) *
-                      static_cast<double>(row_count) /
-                      static_cast<double>(lists.row_counts[i]);
-  }
-  co_return absl::OkStatus();
+  co_return lists.AddRows(
+      node_id,
+      std::vector<uint64_t>(response.list_row_counts().begin(),
+                            response.list_row_counts().end()),
+      std::span(response.list_radii().data(), response.list_radii_size()));
 }
 
 }  // namespace
+
+absl::Status ListMeasurements::AddRows(
+    const NodeId& node_id, std::span<const uint64_t> added_row_counts,
+    std::span<const float> added_radii) {
+  // The rows of a list that was not counted would not be rewritten.
+  if (added_row_counts.size() != row_counts.size() ||
+      added_radii.size() != row_counts.size()) {
+    return absl::InternalError(absl::StrFormat(
+        "node %s counted %d lists and %d radii, expected %d", node_id,
+        added_row_counts.size(), added_radii.size(), row_counts.size()));
+  }
+  for (size_t i = 0; i < row_counts.size(); ++i) {
+    if (added_row_counts[i] == 0) continue;
+    row_counts[i] += added_row_counts[i];
+    radii[i] += (added_radii[i] - radii[i]) *
+                static_cast<double>(added_row_counts[i]) /
+                static_cast<double>(row_counts[i]);
+  }
+  return absl::OkStatus();
+}
 
 Task<absl::StatusOr<ListMeasurements>> MeasureLists(
     const Scope& scope, const Segments& segments,
     const proto::ModelInfo& model) {
   SIVF_CO_ASSIGN_OR_RETURN(const auto assignments,
                            AssignToHolders(scope.term, segments));
-  ListMeasurements lists{std::vector<uint64_t>(model.list_count()),
-                         std::vector<double>(model.list_count())};
+  ListMeasurements lists(model.list_count());
   std::vector<Task<absl::Status>> tasks;
   for (const auto& [node_id, indexes] : assignments) {
     proto::CountListRowsRequest request;

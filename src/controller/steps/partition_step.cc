@@ -87,13 +87,16 @@ void AddListRowCounts(const proto::PartitionRowsResponse& response,
 Task<absl::Status> CountSampledRows(const Scope& scope, NodeId node_id,
                                     const TaskInput& input,
                                     const proto::PartitionRowsRequest& request,
-                                    std::vector<uint64_t>& row_counts) {
+                                    ListMeasurements& lists) {
   SIVF_CO_ASSIGN_OR_RETURN(node_id, ChooseWorker(scope.term, node_id));
   SIVF_CO_ASSIGN_OR_RETURN(
       const proto::PartitionRowsResponse response,
       co_await CallPartitionRows(scope, node_id, input, request));
-  AddListRowCounts(response, row_counts);
-  co_return absl::OkStatus();
+  co_return lists.AddRows(
+      node_id,
+      std::vector<uint64_t>(response.list_row_counts().begin(),
+                            response.list_row_counts().end()),
+      std::span(response.list_radii().data(), response.list_radii_size()));
 }
 
 Task<absl::Status> JoinIdRange(const Scope& scope, NodeId node_id,
@@ -271,7 +274,7 @@ std::vector<proto::RunSet> RowPartition::GroupRunsByHolder() const {
   return run_sets;
 }
 
-Task<absl::StatusOr<std::vector<uint64_t>>> SampleListRowCounts(
+Task<absl::StatusOr<ListMeasurements>> SampleLists(
     const Scope& scope, std::vector<TaskInput> inputs,
     const proto::ModelInfo& model, double fraction) {
   SIVF_CO_ASSIGN_OR_RETURN(
@@ -284,14 +287,14 @@ Task<absl::StatusOr<std::vector<uint64_t>>> SampleListRowCounts(
   proto::PartitionRowsRequest request;
   *request.mutable_model() = model;
   request.set_sample_fraction(fraction);
-  std::vector<uint64_t> row_counts(model.list_count());
+  ListMeasurements lists(model.list_count());
   SIVF_CO_RETURN_IF_ERROR(co_await RunSchedule(
       scope, std::move(schedule),
       [&](const Scope& attempt, size_t index, const NodeId& node_id) {
         return CountSampledRows(attempt, node_id, inputs[index], request,
-                                row_counts);
+                                lists);
       }));
-  co_return row_counts;
+  co_return lists;
 }
 
 }  // namespace sivf

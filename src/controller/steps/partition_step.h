@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/semaphore.h"
+#include "controller/steps/list_step.h"
 #include "controller/steps/task_input.h"
 #include "controller/term.h"
 
@@ -71,9 +72,9 @@ class RowPartition {
   absl::Status error_;
 };
 
-// Yields the live rows per list of `model` in a sample of `inputs`, each of
-// which has one source. A row is in the sample with the probability `fraction`.
-Task<absl::StatusOr<std::vector<uint64_t>>> SampleListRowCounts(
+// Measures the lists of `model` on a sample of `inputs`, each of which has one
+// source. A live row is in the sample with the probability `fraction`.
+Task<absl::StatusOr<ListMeasurements>> SampleLists(
     const Scope& scope, std::vector<TaskInput> inputs,
     const proto::ModelInfo& model, double fraction);
 

@@ -123,7 +123,8 @@ absl::StatusOr<ShardPlan> PlaceNewShards(const Term& term,
                                          const proto::ModelInfo& model,
                                          ListBoundaries boundaries) {
   if (boundaries.empty()) return ShardPlan{model};
-  SIVF_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(term));
+  SIVF_ASSIGN_OR_RETURN(NodeIds workers, SelectWorkers(term));
+  workers = OrderWorkersByShards(*term.GetManifest(), std::move(workers));
   std::vector<NodeIds> holders = SpreadShards(
       PlaceShards(boundaries.size() - 1, workers,
                   term.GetManifest()->settings().replication_factor()),

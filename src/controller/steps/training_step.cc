@@ -19,6 +19,25 @@ namespace {
 // often.
 constexpr uint64_t kTrainingPassCount = 20;
 
+// With fewer workers, a batch of queries asks all of them anyway.
+constexpr uint32_t kMinAlignedWorkerCount = 8;
+
+// Lets the new shards cover the regions of the present ones, so that a query
+// finds the rows of both models on the same workers. Supplied centroids may
+// have an order without locality.
+void AddPreviousShards(const proto::Manifest& manifest,
+                       proto::BuildModelRequest& request) {
+  const proto::ShardMap& shards = manifest.shard_map();
+  const proto::ModelInfo* model = FindModel(manifest, shards.fingerprint());
+  if (model == nullptr || model->trained_row_count() == 0 ||
+      request.worker_count() < kMinAlignedWorkerCount ||
+      std::cmp_less_equal(shards.boundaries_size(), request.worker_count())) {
+    return;
+  }
+  *request.mutable_previous_model() = *model;
+  *request.mutable_previous_boundaries() = shards.boundaries();
+}
+
 // `request` lacks its sources.
 Task<absl::StatusOr<proto::BuildModelResponse>> WriteOnOneWorker(
     const Scope& scope, const TaskInput& input,
@@ -70,6 +89,9 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
       shard_count > 0) {
     request.set_worker_count(std::min(shard_count, workers.size()));
     request.set_shards_per_worker(shard_count / request.worker_count());
+    if (!IsModelReplacement(scope)) {
+      AddPreviousShards(*scope.term.GetManifest(), request);
+    }
   }
   if (IsModelReplacement(scope)) {
     const auto manifest = scope.term.GetManifest();

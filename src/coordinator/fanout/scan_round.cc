@@ -236,10 +236,9 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
   scan.set_k(round_.setup.GetCandidateCount());
   scan.set_is_exact(round_.is_exact);
   scan.set_disable_memoization(options.force_per_segment_routing);
+  const uint32_t model_index = targets.front().group->model_index;
   if (has_lists_) {
-    scan.set_fingerprint(
-        round_.setup.models[targets.front().group->model_index]
-            ->GetFingerprint());
+    scan.set_fingerprint(round_.setup.models[model_index]->GetFingerprint());
   }
   scan.set_includes_attributes(options.includes_attributes);
   if (options.only_attribute_name.has_value()) {
@@ -274,6 +273,8 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
       }
       if (list_count == begin) continue;
       scan.add_list_counts(list_count - begin);
+    } else if (queries_[index].plan->GetModelRange(model_index).end == 0) {
+      continue;
     }
     scan.add_max_keys(queries_[index].max_key);
     const ScanMargins& margins = queries_[index].plan->GetMargins();
@@ -293,7 +294,7 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
     const std::string_view bytes = ViewAsBytes(plan.GetInput().vector);
     vectors.reserve(indexes.size() * bytes.size());
     vectors += bytes;
-    ranges.push_back(&plan.GetRange());
+    ranges.push_back(&plan.GetModelRange(model_index));
   }
   if (ranges.empty()) return;
   // With list IDs, the worker uses the count only to estimate its work.

@@ -60,6 +60,10 @@ ProbeDecision AdaptiveProbing::ApplyRule(const ModelRankings& rankings,
                : matches.candidates[sample_size - 1].key);
   progress_.has_removed_neighbors =
       setup_->reads_removed_keys && !progress_.has_intact_neighbors;
+  if (!setup_->model_goals.empty()) {
+    return separate_probing_.Decide(rankings.rankings, setup_->statistics,
+                                    setup_->model_goals, progress_);
+  }
   return DecideProbes(rankings.rankings, setup_->statistics, setup_->goal,
                       progress_);
 }

@@ -9,6 +9,7 @@
 #include "absl/functional/function_ref.h"
 #include "coordinator/search/segment_matches.h"
 #include "probing/probe_rule.h"
+#include "probing/separate_probing.h"
 #include "routing/routing_model.h"
 
 namespace sivf {
@@ -24,6 +25,8 @@ struct ProbeRuleSetup {
   // Whether the segments still store the rows that `goal` may lack, so that the
   // workers can report those near each query.
   bool reads_removed_keys = false;
+  // Per model, if SeparateProbing decides, and otherwise empty.
+  std::vector<ProbeGoal> model_goals;
 };
 
 // One query's ranking of each of `models`.
@@ -57,6 +60,11 @@ class AdaptiveProbing {
   // Requires CanUseRankings.
   ProbeDecision Decide(const ModelRankings& rankings, SegmentMatches& matches);
 
+  // Returns nothing if each model scans all ranks of the last decision.
+  const std::vector<std::vector<uint32_t>>& GetModelRanks() const {
+    return separate_probing_.GetModelRanks();
+  }
+
   // Returns true only if the same decisions would have been made without the
   // rows that `has_changed`. `were_removed` says whether `matches` had any.
   bool ConfirmDecisions(const ModelRankings& rankings, SegmentMatches& matches,
@@ -70,6 +78,7 @@ class AdaptiveProbing {
   const ProbeRuleSetup* setup_;
   size_t depth_;
   ProbeProgress progress_;
+  SeparateProbing separate_probing_;
   // The candidates that have caused a further round or a deeper ranking.
   std::vector<RowId> decisive_ids_;
   bool has_decided_to_finish_ = false;

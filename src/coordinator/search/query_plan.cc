@@ -16,6 +16,19 @@ constexpr size_t kMinSeededWorkerCount = 4;
 // is about 1.1 times as great; see journal/scan-margins.md.
 constexpr double kMaxKeyPerCutoff = 1.3;
 
+bool ContainsRank(const ProbeRange& range, uint32_t rank) {
+  return range.begin <= rank && rank < range.end && !range.IsSkipped(rank);
+}
+
+// Returns the range of `ranks`, which ascend, and those of `repeated`.
+ProbeRange JoinRanks(std::vector<uint32_t> ranks, const ProbeRange& repeated) {
+  for (uint32_t rank = repeated.begin; rank < repeated.end; ++rank) {
+    if (!repeated.IsSkipped(rank)) ranks.push_back(rank);
+  }
+  if (repeated.end > 0) std::ranges::sort(ranks);
+  return ranks.empty() ? ProbeRange() : ProbeRange::FromRanks(ranks);
+}
+
 }  // namespace
 
 QueryPlan::QueryPlan(const SearchSetup& setup, QueryInput& input,
@@ -85,10 +98,17 @@ ScanMargins QueryPlan::ChooseMargins() const {
              : GetExplicitMargins(type, row_count, setup_->options.k);
 }
 
-void QueryPlan::BeginRound(ProbeRange range) {
+void QueryPlan::BeginRound(ProbeRange range,
+                           std::vector<ProbeRange> model_ranges) {
   margins_ = SelectWiderMargins(margins_, ChooseMargins());
   range_ = std::move(range);
-  probe_count_ += range_.GetSize();
+  model_ranges_ = std::move(model_ranges);
+  const ProbeRange& widest =
+      model_ranges_.empty()
+          ? range_
+          : *std::ranges::max_element(model_ranges_, {}, &ProbeRange::GetSize);
+  probe_count_ = std::min(probe_count_ + widest.GetSize(),
+                          setup_->layout.GetMaxListCount());
   step_ = is_routed_ ? SearchStep::kRoute : SearchStep::kScanUnrouted;
 }
 
@@ -104,15 +124,21 @@ void QueryPlan::BeginRuleRound(std::vector<uint32_t> ranks,
                                bool distrusts_cutoff) {
   // If the hits lie much farther than the cutoff assumed, as after deletes, a
   // further round also repeats the first one without it.
-  if (!is_first_round_ && margins_.cutoff != ScanMargins{}.cutoff &&
-      (distrusts_cutoff || AreHitsBeyondCutoff())) {
-    for (uint32_t rank = range_.begin; rank < range_.end; ++rank) {
-      if (!range_.IsSkipped(rank)) ranks.push_back(rank);
-    }
-    std::ranges::sort(ranks);
+  const bool repeats_round = !is_first_round_ &&
+                             margins_.cutoff != ScanMargins{}.cutoff &&
+                             (distrusts_cutoff || AreHitsBeyondCutoff());
+  if (repeats_round) {
     DiscardRounds();
+  } else {
+    range_ = {};
+    model_ranges_.clear();
   }
-  BeginRound(ProbeRange::FromRanks(ranks));
+  std::vector<ProbeRange> model_ranges;
+  for (const auto& model_ranks : probing_.value().GetModelRanks()) {
+    model_ranges.push_back(
+        JoinRanks(model_ranks, GetModelRange(model_ranges.size())));
+  }
+  BeginRound(JoinRanks(std::move(ranks), range_), std::move(model_ranges));
   if (is_first_round_ && class_.has_value()) {
     margins_.cutoff = setup_->goal->ComputeCutoff(
         class_->type, input_->rankings.rankings, probe_count_);
@@ -198,7 +224,11 @@ void QueryPlan::AssignLists() {
   for (uint32_t rank = range_.begin; rank < range_.end; ++rank) {
     if (range_.IsSkipped(rank)) continue;
     for (size_t index = 0; index < models.size(); ++index) {
-      if (rank >= models[index]->GetListCount()) continue;
+      if (rank >= models[index]->GetListCount() ||
+          (!model_ranges_.empty() &&
+           !ContainsRank(model_ranges_[index], rank))) {
+        continue;
+      }
       const ListId list_id = GetListId(index, rank);
       add_list({list_id, layout.FindInterval(index, list_id)});
     }
@@ -247,7 +277,7 @@ void QueryPlan::FinishRound() {
   TrainPredictor();
   if (!std::exchange(is_first_round_, false)) ++setup_->metrics.widening_count;
   const uint32_t list_count = setup_->layout.GetMaxListCount();
-  if (probe_count_ == list_count) return;
+  if (probe_count_ == list_count && model_ranges_.empty()) return;
   if (probing_.has_value()) {
     step_ = SearchStep::kApplyRule;
   } else if (matches_.candidates.size() < setup_->options.k) {

@@ -51,7 +51,11 @@ class QueryPlan {
   QueryInput& GetInput() const { return *input_; }
   // Of the current or last round.
   const ProbeRange& GetRange() const { return range_; }
-  // Of all rounds.
+  // The part of it that one model scans, which may be empty.
+  const ProbeRange& GetModelRange(size_t model_index) const {
+    return model_ranges_.empty() ? range_ : model_ranges_[model_index];
+  }
+  // Of all rounds, each of which counts the model with the most lists.
   uint32_t GetProbeCount() const { return probe_count_; }
   // Whether one ranking by the coordinator has served all segments.
   bool IsRoutingShared() const {
@@ -128,7 +132,8 @@ class QueryPlan {
   void BeginRuleRound(std::vector<uint32_t> ranks, bool distrusts_cutoff);
   // Prepares for a round that scans the earlier rounds' lists again.
   void DiscardRounds();
-  void BeginRound(ProbeRange range);
+  // `model_ranges` is empty, or has each model's part of `range`.
+  void BeginRound(ProbeRange range, std::vector<ProbeRange> model_ranges = {});
   // Starts a round after which the first `probe_count` lists are scanned.
   void WidenTo(uint32_t probe_count);
   void BeginUnrankedRound();
@@ -148,6 +153,7 @@ class QueryPlan {
   std::optional<AdaptiveProbing> probing_;  // Present if the setup has a rule.
   std::optional<SearchClass> class_;
   ProbeRange range_;
+  std::vector<ProbeRange> model_ranges_;  // Empty if each equals `range_`.
   ScanMargins margins_ = {0, 0, 0};
   uint32_t probe_count_ = 0;
   size_t ranked_depth_ = 0;  // That of the last ApplyRule.

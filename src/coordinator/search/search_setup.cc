@@ -75,9 +75,34 @@ bool NeedsAllLists(const Snapshot& snapshot, const SegmentLayout& layout,
          MayHaveFewLiveRows(snapshot);
 }
 
-ListStatistics GetListStatistics(const proto::Manifest& manifest,
-                                 const SegmentLayout& layout,
+// Returns whether the segments have exactly the two models of a retraining,
+// each with its own calibration. A calibration fits one level for all models.
+bool ProbesModelsSeparately(const SearchSetup& setup) {
+  const proto::Calibration& calibration = setup.manifest->calibration();
+  const auto& row_counts = setup.layout.GetModelRowCounts();
+  return row_counts.size() == 2 && !setup.options.is_calibration &&
+         row_counts.contains(calibration.summary_fingerprint()) &&
+         row_counts.contains(calibration.previous().summary_fingerprint());
+}
+
+// Returns the goal for the model that a retraining replaces.
+ProbeGoal CreatePreviousGoal(const proto::Calibration& previous,
+                             ProbeGoal goal) {
+  const auto view_levels = [](const auto& levels) {
+    return std::span(levels.data(), levels.size());
+  };
+  goal.levels.stored_row_levels = view_levels(previous.stored_row_levels());
+  goal.levels.central_levels = view_levels(previous.central_levels());
+  goal.typical_probe_count = previous.probe_count();
+  goal.calibrated_row_count = previous.row_count();
+  goal.calibrated_shard_count = previous.selected_shard_count();
+  return goal;
+}
+
+ListStatistics GetListStatistics(const SearchSetup& setup,
                                  const RoutingModel& model) {
+  const proto::Manifest& manifest = *setup.manifest;
+  const SegmentLayout& layout = setup.layout;
   const proto::Calibration& calibration = manifest.calibration();
   const Fingerprint& fingerprint = model.GetFingerprint();
   ListStatistics statistics = {model.GetMetric(), model.GetListCount(),
@@ -91,6 +116,14 @@ ListStatistics GetListStatistics(const proto::Manifest& manifest,
   }
   if (fingerprint == calibration.summary_fingerprint()) {
     statistics.encoded_summaries = calibration.list_summaries();
+  }
+  if (!ProbesModelsSeparately(setup)) return statistics;
+  statistics.row_count = layout.GetRowCount();
+  if (fingerprint == calibration.previous().summary_fingerprint()) {
+    statistics.encoded_summaries = calibration.previous().list_summaries();
+    const auto& boundaries = calibration.previous_shard_boundaries();
+    statistics.shard_boundaries =
+        std::span(boundaries.data(), boundaries.size());
   }
   return statistics;
 }
@@ -106,8 +139,13 @@ ProbeRuleSetup CreateRuleSetup(const Snapshot& snapshot,
                             !setup.options.is_exact &&
                             !MayHavePurgedRows(snapshot);
   for (const auto& model : rule.models) {
-    rule.statistics.push_back(
-        GetListStatistics(manifest, setup.layout, *model));
+    rule.statistics.push_back(GetListStatistics(setup, *model));
+    if (!ProbesModelsSeparately(setup)) continue;
+    const proto::Calibration& previous = manifest.calibration().previous();
+    rule.model_goals.push_back(model->GetFingerprint() ==
+                                       previous.summary_fingerprint()
+                                   ? CreatePreviousGoal(previous, rule.goal)
+                                   : rule.goal);
   }
   rule.first_depth = ChooseRankingDepth(rule.goal, setup.initial_probe_count,
                                         setup.layout.GetMaxListCount());
@@ -175,8 +213,7 @@ Task<absl::StatusOr<SearchSetup>> CreateSearchSetup(
     setup.predictor = context.predictors.GetPredictor(
         collection_id, *setup.models.front(), setup.GetDecisiveCount(),
         options.probe_count);
-    setup.first_statistics =
-        GetListStatistics(manifest, setup.layout, *setup.models.front());
+    setup.first_statistics = GetListStatistics(setup, *setup.models.front());
   }
   co_return setup;
 }

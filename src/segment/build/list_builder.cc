@@ -67,21 +67,26 @@ std::vector<RowGroup> GroupEqualRows(MatrixView rows,
 double SumResidualNorms(const RoutingModel& model, ListId list_id,
                         MatrixView distinct_rows,
                         std::span<const RowGroup> groups) {
-  const ResidualCenter center = model.GetCodeBasis().GetListCenter(list_id);
   std::vector<float> residual(distinct_rows.dimension);
   double sum = 0;
   for (size_t i = 0; i < groups.size(); ++i) {
-    SubtractCenter(model.GetMetric(), distinct_rows.GetRow(i), center,
-                   residual);
-    const double norm = ComputeNorm(residual);
-    if (norm <= kMaxResidualNorm) {
-      sum += norm * static_cast<double>(groups[i].duplicate_indexes.size() + 1);
-    }
+    sum +=
+        ComputeResidualNorm(model, list_id, distinct_rows.GetRow(i), residual) *
+        static_cast<double>(groups[i].duplicate_indexes.size() + 1);
   }
   return sum;
 }
 
 }  // namespace
+
+double ComputeResidualNorm(const RoutingModel& model, ListId list_id,
+                           std::span<const float> row,
+                           std::span<float> residual) {
+  SubtractCenter(model.GetMetric(), row,
+                 model.GetCodeBasis().GetListCenter(list_id), residual);
+  const double norm = ComputeNorm(residual);
+  return norm <= kMaxResidualNorm ? norm : 0;
+}
 
 BuiltList BuildList(const RoutingModel& model, ListId list_id, MatrixView rows,
                     std::span<uint32_t> row_indexes, Executor& executor) {

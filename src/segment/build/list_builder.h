@@ -26,4 +26,10 @@ struct BuiltList {
 BuiltList BuildList(const RoutingModel& model, ListId list_id, MatrixView rows,
                     std::span<uint32_t> row_indexes, Executor& executor);
 
+// Returns the part of `row` in the radius of the list `list_id`, which is the
+// mean of those. Overwrites `residual`, which has the row's dimension.
+double ComputeResidualNorm(const RoutingModel& model, ListId list_id,
+                           std::span<const float> row,
+                           std::span<float> residual);
+
 }  // namespace sivf

@@ -21,8 +21,9 @@ constexpr Duration kWorkPerCandidate = 2us;
 void LoadCounter::RecordScan(const proto::ShardMap& shard_map,
                              const proto::ScanQueries& request,
                              const proto::ScanResults& results) {
-  if (request.is_calibration() || request.is_background() ||
-      shard_map.boundaries().empty() ||
+  if (request.is_calibration() || request.is_background()) return;
+  ++scan_count_;
+  if (shard_map.boundaries().empty() ||
       shard_map.fingerprint() != request.fingerprint()) {
     return;
   }

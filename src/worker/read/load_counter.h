@@ -20,11 +20,16 @@ class LoadCounter {
                   const proto::ScanQueries& request,
                   const proto::ScanResults& results);
 
+  // Of all recorded scans, with any routing, apart from those of calibrations
+  // and audits.
+  uint64_t GetScanCount() const { return scan_count_; }
+
   // Returns the mean loads since the previous call.
   proto::ShardLoads TakeLoads(MonotonicTime now);
 
  private:
   MonotonicTime start_time_;
+  uint64_t scan_count_ = 0;
   uint32_t query_count_ = 0;
   std::map<ListId, Duration> work_by_first_list_;
 };

@@ -102,11 +102,14 @@ Task<absl::StatusOr<proto::InstallFilesResponse>> InstallFiles(
             .status());
   }
   const auto manifest = context.GetLatestManifest();
+  Throttle paced_throttle = task.MakePacedThrottle();
+  Throttle& segment_throttle =
+      request.max_bytes_per_second() == 0 ? paced_throttle : throttle;
   SIVF_CO_RETURN_IF_ERROR(co_await RunConcurrently(
       context.node.loop, request.segments_size(), kMaxConcurrentFileCount,
       [&](int index) {
         return InstallSegment(task, request.segments(index), *manifest,
-                              throttle);
+                              segment_throttle);
       }));
   for (const proto::ImportRecordFile& file : request.record_files()) {
     SIVF_CO_RETURN_IF_ERROR(

@@ -115,10 +115,25 @@ Task<absl::StatusOr<std::shared_ptr<const RoutingModel>>> CreateModel(
                     ? TrainOnSample(task, request, stream, source_row_count,
                                     std::move(sample))
                     : TakeTrainedCentroids(task, request)));
+  std::shared_ptr<const RoutingModel> previous_model;
+  if (request.has_previous_model()) {
+    // Without it, only the order differs.
+    Throttle throttle = task.MakeThrottle();
+    previous_model = (co_await task.context.cache.LoadModel(
+                          request.previous_model(), throttle))
+                         .value_or(nullptr);
+    if (previous_model &&
+        previous_model->GetDimension() != centroids.dimension) {
+      previous_model = nullptr;
+    }
+  }
   co_return co_await task.RunInBackground([&] {
     return CreateOrderedModel(
         std::move(centroids),
-        {request.worker_count(), request.shards_per_worker()},
+        {request.worker_count(), request.shards_per_worker(),
+         previous_model.get(),
+         std::span(request.previous_boundaries().data(),
+                   request.previous_boundaries_size())},
         task.context.node.background_executor);
   });
 }

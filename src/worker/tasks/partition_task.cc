@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "attributes/record.h"
+#include "segment/build/list_builder.h"
 #include "worker/files/part_file.h"
 #include "worker/tasks/partition_tasks.h"
 #include "worker/tasks/row_stream.h"
@@ -130,21 +131,43 @@ class RunWriter {
   uint32_t row_count_ = 0;   // Of the whole run.
 };
 
-// Adds the rows to the counts of their lists, and to `writer` unless it is
-// null.
+// Records the row count and the radius of each list.
+Task<absl::Status> MeasureRows(const TaskContext& task, RowStream& stream,
+                               const RoutingModel& model,
+                               std::span<uint32_t> list_row_counts,
+                               std::span<float> list_radii) {
+  std::vector<float> residual(model.GetDimension());
+  while (!stream.IsAtEnd()) {
+    SIVF_CO_ASSIGN_OR_RETURN(auto chunks, co_await stream.ReadChunks());
+    co_await task.RunInBackground([&] {
+      for (const RowChunk& chunk : std::exchange(chunks, {})) {
+        for (size_t row = 0; row < chunk.list_ids.size(); ++row) {
+          const ListId list_id = chunk.list_ids[row];
+          const auto norm = static_cast<float>(ComputeResidualNorm(
+              model, list_id, chunk.rows.GetVectors().GetRow(row), residual));
+          list_radii[list_id] += (norm - list_radii[list_id]) /
+                                 static_cast<float>(++list_row_counts[list_id]);
+        }
+      }
+    });
+  }
+  co_return absl::OkStatus();
+}
+
+// Adds the rows to the counts of their lists, and to `writer`.
 Task<absl::Status> ConsumeRows(const TaskContext& task, RowStream& stream,
-                               RunWriter* writer,
+                               RunWriter& writer,
                                std::span<uint32_t> list_row_counts) {
   while (!stream.IsAtEnd()) {
     SIVF_CO_ASSIGN_OR_RETURN(auto chunks, co_await stream.ReadChunks());
     co_await task.RunInBackground([&] {
       for (RowStream::SourceChunk& chunk : std::exchange(chunks, {})) {
         for (const ListId list_id : chunk.list_ids) ++list_row_counts[list_id];
-        if (writer != nullptr) writer->AddChunk(std::move(chunk));
+        writer.AddChunk(std::move(chunk));
       }
     });
-    if (writer != nullptr && (writer->IsFull() || stream.IsAtEnd())) {
-      SIVF_CO_RETURN_IF_ERROR(co_await writer->WriteBufferedRows());
+    if (writer.IsFull() || stream.IsAtEnd()) {
+      SIVF_CO_RETURN_IF_ERROR(co_await writer.WriteBufferedRows());
     }
   }
   co_return absl::OkStatus();
@@ -181,13 +204,16 @@ Task<absl::StatusOr<proto::PartitionRowsResponse>> PartitionRows(
   const std::span<uint32_t> count_view(counts.mutable_data(), counts.size());
   if (is_sample) {
     stream.SelectSample(fraction, task.context.node.loop.GenerateRandomBits());
+    auto& radii = *response.mutable_list_radii();
+    radii.Resize(counts.size(), 0);
     SIVF_CO_RETURN_IF_ERROR(
-        co_await ConsumeRows(task, stream, nullptr, count_view));
+        co_await MeasureRows(task, stream, *model, count_view,
+                             std::span(radii.mutable_data(), radii.size())));
     co_return response;
   }
   RunWriter writer(task, request);
   const absl::Status status =
-      co_await ConsumeRows(task, stream, &writer, count_view);
+      co_await ConsumeRows(task, stream, writer, count_view);
   if (!status.ok()) {
     co_await writer.RemoveFiles();
     co_return status;

@@ -10,6 +10,7 @@
 #include "metadata/import_parts.h"
 #include "routing/list_assignment.h"
 #include "worker/read/row_access.h"
+#include "worker/tasks/wire_rows.h"
 
 namespace sivf {
 namespace {
@@ -197,6 +198,9 @@ Task<absl::StatusOr<RowStream::Source>> RowStream::ResolveSource(
     resolved.holder_ids = GetPartHolders(range.part());
     *resolved.request.mutable_part() = range.part();
   }
+  resolved.is_paced =
+      source.has_lists() &&
+      std::ranges::count(resolved.holder_ids, task_.context.node.node_id) == 0;
   co_return resolved;
 }
 
@@ -221,10 +225,19 @@ Task<absl::Status> RowStream::AddLiveRowCount(Source& source,
   co_return absl::OkStatus();
 }
 
+uint64_t RowStream::GetRowByteCount() const {
+  return GetRowBytes(
+      columns_ == proto::RowSelection::IDS ? 0 : task_.settings.dimension());
+}
+
 RowStream::PlannedRead RowStream::PlanNextRead() {
   const IndexRange positions = sources_[next_source_index_].positions;
-  const uint64_t max_stratum_count =
-      GetMaxChunkRowCount(columns_, task_.settings);
+  uint64_t max_stratum_count = GetMaxChunkRowCount(columns_, task_.settings);
+  if (sources_[next_source_index_].is_paced) {
+    max_stratum_count =
+        std::min(max_stratum_count,
+                 throttle_.LimitBurst(kMaxRowChunkBytes) / GetRowByteCount());
+  }
   const auto position_count = static_cast<uint64_t>(
       std::min(static_cast<double>(positions.GetSize() - next_offset_),
                static_cast<double>(max_stratum_count) / sample_fraction_));
@@ -268,6 +281,11 @@ Task<absl::StatusOr<RowChunk>> RowStream::ReadSelection(
 Task<absl::Status> RowStream::ReadChunk(const PlannedRead& read,
                                         SourceChunk& chunk) {
   const Source& source = sources_[read.source_index];
+  if (source.is_paced) {
+    const Semaphore::Permit slot = co_await admission_slot_.Acquire();
+    SIVF_CO_RETURN_IF_ERROR(co_await throttle_.AdmitBytes(
+        read.selection.stratum_count() * GetRowByteCount()));
+  }
   SIVF_CO_ASSIGN_OR_RETURN(RowChunk rows,
                            co_await ReadSelection(source, read.selection));
   chunk = {std::move(rows), read.source_index};

@@ -70,6 +70,9 @@ class RowStream {
     Fingerprint fingerprint;  // Of a segment.
     std::vector<TailRowView> tail_rows;
     std::vector<ListId> tail_list_ids;  // Empty, or one per tail row.
+    // Whether it is a list range of another node. All workers read those at
+    // once, but a whole source only in place of a busy holder.
+    bool is_paced = false;
   };
 
   struct PlannedRead {
@@ -83,6 +86,7 @@ class RowStream {
   Task<absl::StatusOr<Source>> ResolveSource(const proto::RowSource& source,
                                              const proto::Manifest& manifest);
   Task<absl::Status> AddLiveRowCount(Source& source, uint64_t& row_count);
+  uint64_t GetRowByteCount() const;
   PlannedRead PlanNextRead();
   Task<absl::StatusOr<RowChunk>> ReadSelection(const Source& source,
                                                proto::RowSelection selection);
@@ -94,6 +98,9 @@ class RowStream {
   proto::RowSelection::Columns columns_ = proto::RowSelection::ALL;
   std::shared_ptr<const RoutingModel> model_;
   std::set<NodeId> failed_node_ids_;
+  Throttle throttle_ = task_.MakePacedThrottle();
+  // With one reservation at a time, the stream shares the pacer fairly.
+  Semaphore admission_slot_{task_.context.node.loop, 1};
 
   double sample_fraction_ = 1;
   // The fraction of a row that earlier reads left unselected, in [0, 1).

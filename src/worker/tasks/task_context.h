@@ -32,6 +32,17 @@ struct TaskContext {
             [this] { return CheckCancellation(); }, GetDiskPriority()};
   }
 
+  // The same for transfers that can wait for searches. Those of flushes cannot,
+  // and no task's can in the second half of its timeout.
+  Throttle MakePacedThrottle() const {
+    Throttle throttle = MakeThrottle();
+    if (scope.is_growth()) {
+      const MonotonicTime now = context.node.loop.GetTime();
+      throttle.SetPacer(context.transfer_pacer, now + ((deadline - now) / 2));
+    }
+    return throttle;
+  }
+
   // Records that `live` failed a checksum. Returns the error for the task,
   // which can be retried after the repair.
   absl::Status ReportCorruption(const LiveSegment& live,
