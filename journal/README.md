@@ -180,6 +180,7 @@ Each entry records one design decision or one bug: the problem, the options with
 
 - [What the fixes of 0.5.0 cost the main job](cost-of-fixes-0.5.0.md): three alternating runs against 0.4.0.
 - [Speed on 400 workers](speed-on-400-workers.md): the searches of release 0.5.0, each change's gain, and what stands in the way.
+- [Maintenance beside searches](maintenance-beside-searches.md): a retraining, filters, an export and a recall measurement on 80 workers.
 - [Where the time goes on 400 workers](time-on-400-workers.md): the load and the searches of release 0.4.0, against their limits.
 - [400 workers](400-workers.md): rehearsals and runs at the full fan-out.
 - [Throughput on 40 machines](cluster-throughput.md): reaching 100,000 queries/s with release 0.1.0.
@@ -392,6 +393,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [measured-recall-shares-quantization-loss](bug-measured-recall-shares-quantization-loss.md),
 [miss-factor-outlasts-cause](bug-miss-factor-outlasts-cause.md),
 [overload-raises-effort-level](bug-overload-raises-effort-level.md),
+[retraining-keeps-two-model-levels](bug-retraining-keeps-two-model-levels.md),
 [retraining-loses-list-limit](bug-retraining-loses-list-limit.md),
 [partial-page-omits-live-rows](bug-partial-page-omits-live-rows.md),
 [partial-result-omits-unnamed-segments](bug-partial-result-omits-unnamed-segments.md),
@@ -583,6 +585,8 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [second-full-compaction-rewrites](bug-second-full-compaction-rewrites.md),
 [short-absence-rewrites-collection](bug-short-absence-rewrites-collection.md),
 [central-headroom-cancelled](bug-central-headroom-cancelled.md),
+[placeholder-model-stays](bug-placeholder-model-stays.md),
+[large-training-uses-few-workers](bug-large-training-uses-few-workers.md),
 [shuffle-triggers-retraining](bug-shuffle-triggers-retraining.md),
 [training-fails-under-many-changes](bug-training-fails-under-many-changes.md),
 [waiting-drain-undoes-activate](bug-waiting-drain-undoes-activate.md)
@@ -606,6 +610,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [overwrites-exceed-memory-budget](bug-overwrites-exceed-memory-budget.md),
 [probes-refused-at-connection-limit](bug-probes-refused-at-connection-limit.md),
 [refused-channel-stays-refused](bug-refused-channel-stays-refused.md),
+[retraining-overloads-searches](bug-retraining-overloads-searches.md),
 [search-memory-ignores-attributes](bug-search-memory-ignores-attributes.md),
 [search-waits-behind-large-bodies](bug-search-waits-behind-large-bodies.md),
 [shared-array-expands-per-row](bug-shared-array-expands-per-row.md),

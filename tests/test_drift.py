@@ -96,3 +96,17 @@ def test_rows_that_fill_one_list_start_a_retraining(collection, has_placeholders
     datasets.insert_and_compact(collection, 0 if has_placeholders else ROW_COUNT, new_rows)
 
     wait_until(lambda: get_fingerprints(collection).isdisjoint(old_fingerprints), "a new model")
+
+
+@pytest.mark.release_only
+def test_overwriting_upserted_placeholders_starts_a_retraining(collection):
+    rows = datasets.generate_clustered(3 * ROW_COUNT, DIMENSION, 1)
+    collection.create(DIMENSION)
+    datasets.insert_and_compact(collection, 0, np.zeros_like(rows))
+
+    datasets.insert_and_compact(collection, 0, rows)
+
+    def scans_few_rows():
+        return collection.search(rows[0], k=10)["stats"]["scanned_row_count"] < len(rows) / 2
+
+    wait_until(scans_few_rows, "a model of the new rows")

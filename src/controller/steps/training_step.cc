@@ -71,15 +71,18 @@ Task<absl::StatusOr<proto::BuildModelResponse>> WriteModel(
 
 Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
     const Scope& scope, const TaskInput& input, uint32_t list_count,
-    const TaskInput& indexed_rows) {
+    const TaskInput& indexed_rows, uint64_t added_row_count) {
   SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope));
   proto::BuildModelRequest request;
   request.mutable_indexed_sources()->Add(indexed_rows.sources.begin(),
                                          indexed_rows.sources.end());
   request.set_list_count(list_count);
-  // A restore then reproduces the routing rule, and so the fingerprint.
+  bool needs_new_fingerprint = IsModelReplacement(scope);
   if (const proto::Job* job =
           FindJob(*scope.term.GetManifest(), scope.job_id)) {
+    // An equal model keeps its row counts, which would start the next job.
+    needs_new_fingerprint |= job->is_automatic();
+    // A restore then reproduces the routing rule, and so the fingerprint.
     request.set_are_centroids_trained(
         job->import_options().trained_row_count() > 0);
   }
@@ -93,7 +96,7 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
       AddPreviousShards(*scope.term.GetManifest(), request);
     }
   }
-  if (IsModelReplacement(scope)) {
+  if (needs_new_fingerprint) {
     const auto manifest = scope.term.GetManifest();
     for (const proto::ModelInfo& model : manifest->models()) {
       request.add_replaced_fingerprints(model.fingerprint());
@@ -106,8 +109,8 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> TryBuildModel(
 
   proto::ModelInfo model = response.model();
   model.set_has_complete_row_history(list_count != 0);
+  model.set_added_row_count(added_row_count);
   const auto manifest = scope.term.GetManifest();
-  model.set_added_row_count(manifest->added_row_count());
   if (model.fingerprint() == manifest->current_fingerprint()) {
     co_return *FindModel(*manifest, model.fingerprint());
   }
@@ -129,8 +132,11 @@ Task<absl::StatusOr<std::optional<proto::ModelInfo>>> BuildModel(
   scope.ReportProgress(list_count == 0
                            ? "loading the centroids"
                            : absl::StrFormat("training %d lists", list_count));
+  // The rows that are flushed during the training are newer than the model.
+  const uint64_t added_row_count = scope.term.GetManifest()->added_row_count();
   co_return co_await RetryStep(scope, [&] {
-    return TryBuildModel(scope, input, list_count, indexed_rows);
+    return TryBuildModel(scope, input, list_count, indexed_rows,
+                         added_row_count);
   });
 }
 
