@@ -62,6 +62,9 @@ class EntryLog {
   // change if the log does not contain the batch's previous position.
   std::optional<LogIndex> Merge(proto::LogBatch batch, LogIndex trusted_index);
 
+  // Requires that `index` is in [base index, last index].
+  void TruncateAfter(LogIndex index);
+
   // Removes entries up to `max_index` from the front while the log holds more
   // than `max_byte_count`.
   void Trim(LogIndex max_index, size_t max_byte_count);
@@ -73,7 +76,6 @@ class EntryLog {
   };
 
   uint64_t GetEndOffset(LogIndex index) const;
-  void TruncateAfter(LogIndex index);
 
   Position base_;
   uint64_t base_offset_ = 0;

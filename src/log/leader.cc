@@ -145,6 +145,14 @@ Task<> Leader::Run() {
     AdvanceInstances();
     AdvanceReplacement();
     UpdatePeers();
+    if (DoEntriesExceedQuorumSpace()) {
+      LogWarning(
+          "log %d: resigning, because too few replicas have space for "
+          "the uncommitted entries",
+          context_.collection_id);
+      Abstain();
+      break;
+    }
     if (HasResponsiveQuorum()) {
       context_.leader_expiry_time = context_.GetTime() + 2 * kHeartbeatInterval;
     } else if (CanAllReplicasVote()) {
@@ -235,10 +243,14 @@ Task<> Leader::ResignWhenUnreachable() {
     }
     LogWarning("log %d: resigning, because no other replica can call %s",
                context_.collection_id, context_.node.node_id);
-    context_.unreachable_time = context_.GetTime();
-    replica_.Resign();
-    context_.changed.NotifyAll();
+    Abstain();
   }
+}
+
+void Leader::Abstain() {
+  context_.unreachable_time = context_.GetTime();
+  replica_.Resign();
+  context_.changed.NotifyAll();
 }
 
 void Leader::AdvanceIndexes() {
@@ -440,6 +452,20 @@ bool Leader::HasResponsiveQuorum() const {
   return HasQuorum(replica_.GetConfiguration(), [this](const NodeId& node_id) {
     return IsResponsive(node_id) && IsCounted(node_id);
   });
+}
+
+bool Leader::DoEntriesExceedQuorumSpace() const {
+  // Smaller entries fit into `disk_reserve` whenever an election would.
+  constexpr size_t kSmallEntriesPerBatch = 16;
+  const size_t byte_count =
+      replica_.GetLog().GetByteCountAfter(replica_.GetCommitIndex());
+  return byte_count > context_.options.batch_bytes / kSmallEntriesPerBatch &&
+         is_store_available_ &&
+         HasQuorum(replica_.GetConfiguration(), [&](const NodeId& node_id) {
+           const ReplicaDisk disk = ObserveDisk(node_id);
+           return IsCounted(node_id) && disk.has_storage_error &&
+                  disk.space.available_bytes < byte_count;
+         });
 }
 
 bool Leader::CanAllReplicasVote() const {

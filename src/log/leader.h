@@ -76,6 +76,8 @@ class Leader : public std::enable_shared_from_this<Leader> {
   // Writes what `stored` lacks. Yields the record that the store then has.
   Result<StoredEpoch> UpdateRecord(StoredEpoch stored);
   Task<> ResignWhenUnreachable();
+  // Resigns, and leaves the next election to the others.
+  void Abstain();
 
   void AdvanceIndexes();
   void AdvanceInstances();
@@ -91,6 +93,9 @@ class Leader : public std::enable_shared_from_this<Leader> {
   bool IsCounted(const NodeId& node_id) const;
   bool IsResponsive(const NodeId& node_id) const;
   bool HasResponsiveQuorum() const;
+  // Whether the uncommitted entries are large, and a quorum has failed to store
+  // them and lacks the space. Only another leader can drop them.
+  bool DoEntriesExceedQuorumSpace() const;
   // Whether every replica responds. While one is excluded, the other two must
   // instead have recovered, so that both disks hold the exclusion.
   bool CanAllReplicasVote() const;

@@ -191,7 +191,8 @@ struct LogContext {
   // When this node last received a status request. Each replica sends one to a
   // random other replica every second.
   MonotonicTime status_request_time;
-  // When this node last resigned because the other replicas could not call it.
+  // When this node last resigned because the other replicas could not call it,
+  // or could not store its entries.
   MonotonicTime unreachable_time = MonotonicTime::min();
   // The nodes for which the last LearnHistory failed.
   std::set<NodeId> diverged_node_ids;

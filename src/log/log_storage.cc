@@ -106,6 +106,12 @@ Task<> LogStorage::Run() {
                  context_.AwaitsQuickWrite()))) {
       context_.needs_storage_probe = false;
       SetStorageStatus(co_await WriteRecord());
+      // The records of an election may still fit.
+      if (absl::IsResourceExhausted(context_.storage_status) &&
+          !replica.IsLeader() &&
+          context_.GetTime() >= context_.leader_expiry_time) {
+        context_.replica.DiscardUnsyncedEntries();
+      }
     } else if (removed_index_ < checkpoint_index_) {
       removed_index_ = checkpoint_index_;
       ++removal_count_;

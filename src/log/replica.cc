@@ -251,6 +251,12 @@ void Replica::MarkEntriesSynced(Position position) {
   if (log_.Contains(position)) MarkCheckpointSynced(position.index);
 }
 
+void Replica::DiscardUnsyncedEntries() {
+  SIVF_CHECK(!is_leader_);
+  log_.TruncateAfter(std::max(synced_index_, commit_index_));
+  matched_index_ = std::min(matched_index_, log_.GetLastIndex());
+}
+
 void Replica::MarkCheckpointSynced(LogIndex index) {
   synced_index_ = std::max(synced_index_, index);
   UpdateRole();

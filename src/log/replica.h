@@ -136,6 +136,10 @@ class Replica {
   // Records that the disk holds the log that ends at `position`.
   void MarkEntriesSynced(Position position);
 
+  // Forgets the entries that are neither synced nor known to be committed, as a
+  // restart would. Requires that this replica does not lead.
+  void DiscardUnsyncedEntries();
+
   // Records that the disk holds a checkpoint of the stable `index`.
   void MarkCheckpointSynced(LogIndex index);
 

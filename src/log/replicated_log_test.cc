@@ -285,6 +285,23 @@ TEST_P(ReplicatedLogTest, ElectsLeaderAfterStoreRegresses) {
   AppendEntries(follower_, 1);
 }
 
+TEST_P(ReplicatedLogTest, DropsAnEntryThatExceedsTheSpaceOfAQuorum) {
+  for (const size_t full_disk_count : {2, 3}) {
+    StartCluster(4);
+    const std::array nodes = {follower_, other_follower_, leader_};
+    for (const size_t node : std::span(nodes).first(full_disk_count)) {
+      cluster_->GetFileSystem(node).SetCapacity(uint64_t{1} << 20);
+    }
+    // The leader checks no space for an entry of this priority.
+    EXPECT_FALSE(
+        cluster_->Append(leader_, std::string(size_t{2} << 20, 'x')).ok());
+    cluster_->RunFor(10s);
+    AppendEntries(3, 1);
+    for (size_t node = 0; node < 4; ++node) cluster_->RestartNode(node);
+    ExpectFreshRead(3);
+  }
+}
+
 TEST_P(ReplicatedLogTest, RefusesWritesButServesReadsWhileDisksAreFull) {
   StartCluster(4);
   for (size_t node = 0; node < 3; ++node) {

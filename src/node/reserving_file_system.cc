@@ -20,6 +20,11 @@ constexpr uint64_t kMaxReserveFileBytes = uint64_t{4} << 20;
 // A write allocates whole blocks, and possibly one for metadata.
 constexpr uint64_t kAllocationOverheadBytes = uint64_t{8} << 10;
 
+// A write above the first size leaves the second in the reserve, so that a log
+// can elect a leader without its large entries, and then record a drop.
+constexpr uint64_t kMaxSmallWriteBytes = uint64_t{96} << 10;
+constexpr uint64_t kSmallWriteReserveBytes = uint64_t{512} << 10;
+
 bool IsInDirectory(const Path& path, const Path& directory) {
   return std::ranges::mismatch(directory, path).in1 == directory.end();
 }
@@ -127,11 +132,14 @@ absl::Status ReservingFileSystem::ReleaseBytes(const Path& directory,
       const std::unique_ptr<File> file,
       base_.OpenFile(directory / kReserveFileName, OpenMode::kReadWrite));
   SIVF_ASSIGN_OR_RETURN(const uint64_t reserved_bytes, file->GetByteCount());
-  if (reserved_bytes >= byte_count)
+  const uint64_t min_byte_count =
+      byte_count +
+      (byte_count > kMaxSmallWriteBytes ? kSmallWriteReserveBytes : 0);
+  if (reserved_bytes >= min_byte_count)
     return file->Truncate(reserved_bytes - byte_count);
   return absl::ResourceExhaustedError(
       absl::StrFormat("the reserve has %d bytes, expected at least %d",
-                      reserved_bytes, byte_count));
+                      reserved_bytes, min_byte_count));
 }
 
 }  // namespace sivf

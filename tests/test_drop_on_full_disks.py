@@ -5,21 +5,22 @@ import json
 from pathlib import Path
 
 import numpy as np
+import pytest
 
-from support.client import Collection, encode_rows
+from support.client import encode_rows
 from support.cluster import Cluster
 from support.disks import fill_disk, mount_tmpfs
-from support.known_issues import HAS_TRIGGER, expect_success, mark_known_issue
 from support.waiting import wait_until
 
 DIMENSION = 1024
 DISK_SIZE = "400m"  # Large enough for a `disk_reserve` of the maximum size.
 INITIAL_FREE_BYTES = 64 << 20
-UPSERT_ROW_COUNT = 1536 if HAS_TRIGGER else 128  # 6 MiB or 0.5 MiB.
+UPSERT_ROW_COUNT = 1536  # 6 MiB
 
 
-def try_upsert_while_disks_fill(collection: Collection, filler_paths: list[Path]) -> bool:
+def try_upsert_while_disks_fill(cluster: Cluster, filler_paths: list[Path]) -> bool:
     """Fills the disks before the last byte. Returns false if the leader noticed that first."""
+    collection = cluster.get_collection("items")
     for path in filler_paths:
         path.unlink(missing_ok=True)
         fill_disk(path, INITIAL_FREE_BYTES)
@@ -32,10 +33,13 @@ def try_upsert_while_disks_fill(collection: Collection, filler_paths: list[Path]
         for path in filler_paths:
             fill_disk(path)
         connection.send(body[-1:])
-        return connection.getresponse().status != 429
+        is_refused = connection.getresponse().status == 429
+    # An admitted upsert is refused too, once a new leader has replaced its entry.
+    logs = map(cluster.read_log, cluster.node_ids)
+    return not is_refused or any("space for the uncommitted entries" in log for log in logs)
 
 
-@mark_known_issue("A drop can fail on full disks", is_strict=False)
+@pytest.mark.release_only
 def test_collection_is_dropped_after_disks_fill_during_a_large_upsert(tmp_path):
     cluster = Cluster(tmp_path / "cluster")
     directories = [cluster.get_data_directory(node_id) for node_id in cluster.node_ids]
@@ -51,8 +55,11 @@ def test_collection_is_dropped_after_disks_fill_during_a_large_upsert(tmp_path):
         )
         filler_paths = [directory / "filler" for directory in directories]
         wait_until(
-            lambda: try_upsert_while_disks_fill(collection, filler_paths),
+            lambda: try_upsert_while_disks_fill(cluster, filler_paths),
             "the leader admits an upsert before it notices the full disks",
         )
 
-        expect_success(lambda: collection.client.send("DELETE", collection.path), 15, (200, 404))
+        wait_until(
+            lambda: collection.client.send("DELETE", collection.path).status in (200, 404),
+            "the collection is dropped",
+        )
