@@ -7,7 +7,7 @@
 **Cause.** The edits since an import's rank stayed in the edit history of every node, until overlays applied them to the published segments.
 
 **Fix.** At 32 MB, or 256 updates by filter, the controller moves them to a file of the import's record. Replication, repair, drains and garbage collection of such files needed no change.
-Before the publication, each worker folds the files into the bitmaps of its imported segments, one file at a time and in batches of 16 updates by filter. Under the locks, it folds the rest up to the transaction.
+Before the publication, each worker folds the files into the bitmaps of its imported segments, one file at a time. Under the locks, it folds the rest up to the transaction.
 
 - A row that a later delete by filter removes must still replace the stored row. So the segments have two sets of bitmaps: one decides what they replace, and one is published.
 - A spill can fall between the lock and the commit of an import that had none. The log then refuses the commit, and the next attempt folds.

@@ -383,6 +383,11 @@ Service::Result<LogIndex> Coordinator::WriteRows(
       }
       command.set_alias_use(alias_use);
     }
+    if (edit != nullptr && edit->filter.has_value()) {
+      command.mutable_write_rows()->set_reachable_edit_index(
+          FindReachableEditIndex(collection->GetLatestSnapshot(),
+                                 directory_.GetView().get()));
+    }
     Result<LogIndex> write =
         ProposeWrite(context_, search_context_, tail_passes_, tail_budget_,
                      *collection, command, vectors, edit, identity, deadline);

@@ -67,4 +67,25 @@ Task<> PrepareEdit(const SearchContext& context, TailPassQueue& tail_passes,
       .IgnoreError();
 }
 
+LogIndex FindReachableEditIndex(const Snapshot& snapshot,
+                                const ClusterView* view) {
+  if (view == nullptr ||
+      snapshot.edits.GetLoadAfter(0).filter_weight < kMaxFilterWeight / 2) {
+    return 0;
+  }
+  LogIndex index =
+      std::min(snapshot.index, GetMinPublishingIndex(*snapshot.manifest));
+  bool has_unreachable_segment = false;
+  for (const proto::SegmentInfo& segment : snapshot.manifest->segments()) {
+    if (std::ranges::any_of(segment.node_ids(), [view](const NodeId& node_id) {
+          return view->IsLive(node_id);
+        })) {
+      index = std::min(index, GetEditIndex(segment));
+    } else {
+      has_unreachable_segment = true;
+    }
+  }
+  return has_unreachable_segment ? index : 0;
+}
+
 }  // namespace sivf

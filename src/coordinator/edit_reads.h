@@ -3,6 +3,7 @@
 
 #pragma once
 
+#include "cluster/cluster_directory.h"
 #include "coordinator/admission/tail_pass_queue.h"
 #include "coordinator/search/search_context.h"
 #include "metadata/collection.h"
@@ -16,5 +17,10 @@ namespace sivf {
 Task<> PrepareEdit(const SearchContext& context, TailPassQueue& tail_passes,
                    Collection& collection, const EditRequest& request,
                    proto::WriteRows& write);
+
+// Returns the WriteRows.reachable_edit_index for a write by filter, or 0 if the
+// edit history has enough room without it. `view` may be null.
+LogIndex FindReachableEditIndex(const Snapshot& snapshot,
+                                const ClusterView* view);
 
 }  // namespace sivf

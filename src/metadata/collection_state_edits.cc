@@ -52,6 +52,17 @@ EditLoad GetRemainingLoad(const EditLoad& limit, const proto::RowEdit& edit) {
                             : UINT64_MAX};
 }
 
+absl::Status CheckEditLoad(const EditLoad& load, const EditLoad& limit,
+                           const proto::RowEdit& edit) {
+  if (!load.Exceeds(GetRemainingLoad(limit, edit))) return absl::OkStatus();
+  return absl::ResourceExhaustedError(absl::StrFormat(
+      "the edit history has %d of %d bytes, and writes by filter of weight %d "
+      "of %d; retry after they are folded into the segments, which needs "
+      "two live workers and a live holder of each segment",
+      load.byte_count, limit.byte_count, load.filter_weight,
+      limit.filter_weight));
+}
+
 // Returns the greatest unspilled load of an import that leaves room for `edit`.
 EditLoad GetMaxImportLoad(const proto::Manifest& manifest,
                           const proto::RowEdit& edit) {
@@ -112,6 +123,10 @@ absl::Status CollectionState::EditRows(const proto::WriteRows& write) {
   }
   SIVF_RETURN_IF_ERROR(CheckRestoreRecordEdits(
       *manifest_, edits_.GetSnapshot(), GetMaxImportLoad(*manifest_, edit)));
+  SIVF_RETURN_IF_ERROR(CheckEditLoad(
+      edits_.GetSnapshot().GetLoadAfter(std::max(retention_.segment_edit_index,
+                                                 write.reachable_edit_index())),
+      {GetMaxEditBytes(*manifest_), kMaxFilterWeight}, edit));
   SIVF_RETURN_IF_ERROR(CheckEditHistory(edit));
   if (!superseded_ids.empty()) {
     SIVF_RETURN_IF_ERROR(ReserveHistory(superseded_ids.size()));
@@ -171,17 +186,9 @@ absl::StatusOr<std::vector<RowId>> CollectionState::FindSupersededIds(
 
 absl::Status CollectionState::CheckEditHistory(
     const proto::RowEdit& edit) const {
-  const EditLoad load =
-      edits_.GetSnapshot().GetLoadAfter(retention_.segment_edit_index);
-  const uint64_t max_bytes = GetMaxEditBytes(*manifest_);
-  if (!load.Exceeds(GetRemainingLoad({max_bytes, kMaxFilterWeight}, edit))) {
-    return absl::OkStatus();
-  }
-  return absl::ResourceExhaustedError(absl::StrFormat(
-      "the edit history has %d of %d bytes, and writes by filter of weight %d "
-      "of %d; retry after they are folded into the segments, which needs "
-      "replication_factor live workers and a live holder of each segment",
-      load.byte_count, max_bytes, load.filter_weight, kMaxFilterWeight));
+  return CheckEditLoad(
+      edits_.GetSnapshot().GetLoadAfter(retention_.segment_edit_index),
+      GetMaxUnspilledLoad(*manifest_), edit);
 }
 
 void CollectionState::FailImportsAtEditLimit(const proto::RowEdit& edit) {

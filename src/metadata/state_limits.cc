@@ -163,17 +163,21 @@ absl::Status CheckManifestSize(const proto::Command& command,
       byte_count, max_bytes));
 }
 
+LogIndex GetMinPublishingIndex(const proto::Manifest& manifest) {
+  LogIndex index = HistoryRetention::kUnneeded;
+  for (const proto::Transaction& transaction : manifest.transactions()) {
+    if (transaction.publishes_no_rows()) continue;
+    index = std::min(index, transaction.transaction_id());
+  }
+  return index;
+}
+
 HistoryRetention::HistoryRetention(
     const std::shared_ptr<const proto::Manifest>& manifest) {
   const SegmentTotals totals = GetSegmentTotals(manifest);
-  segment_index = totals.min_base_index;
-  segment_edit_index = totals.min_edit_index;
-  for (const proto::Transaction& transaction : manifest->transactions()) {
-    if (transaction.publishes_no_rows()) continue;
-    segment_index = std::min(segment_index, transaction.transaction_id());
-    segment_edit_index =
-        std::min(segment_edit_index, transaction.transaction_id());
-  }
+  const LogIndex transaction_id = GetMinPublishingIndex(*manifest);
+  segment_index = std::min(totals.min_base_index, transaction_id);
+  segment_edit_index = std::min(totals.min_edit_index, transaction_id);
   for (const proto::Job& job : manifest->jobs()) {
     if (!job.has_import_record()) continue;
     import_index = std::min(import_index, job.import_record().spilled_index());

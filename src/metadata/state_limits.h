@@ -40,11 +40,16 @@ inline constexpr uint32_t kMaxStoredMatchCount = 100'000;
 // single edit may exceed.
 uint64_t GetMaxEditBytes(const proto::Manifest& manifest);
 
-// Returns the limit on an import's edits that are not in its record's files.
+// Returns the limit on an import's edits that are not in its record's files,
+// and on those that a segment without a live holder lacks.
 EditLoad GetMaxUnspilledLoad(const proto::Manifest& manifest);
 
 // Returns the load of those edits beyond which they are moved to a file.
 EditLoad GetEditSpillLoad(const proto::Manifest& manifest);
+
+// Returns the ID of the oldest transaction that may publish rows, or else the
+// greatest index.
+LogIndex GetMinPublishingIndex(const proto::Manifest& manifest);
 
 // A fold is due at this many unfolded changes at the latest.
 inline constexpr uint64_t kMaxFoldChangeCount = 200'000;

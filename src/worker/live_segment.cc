@@ -1,6 +1,7 @@
 #include "worker/live_segment.h"
 
 #include <optional>
+#include <utility>
 
 namespace sivf {
 
@@ -37,6 +38,26 @@ absl::Status LiveSegment::MarkChangedRows(const ChangeSnapshot& changes,
   return segment->VisitRowIds([&](RowPosition position, RowId id) {
     if (changes.HasChanged(id, index)) dead_rows.MarkDeleted(position);
   });
+}
+
+std::string LiveSegment::SerializeWithUpdates(
+    const DeleteBitmap& dead_rows) const {
+  return dead_rows.SerializeWithAttributes(updates.Serialize(
+      GetColumns(), dead_rows.GetRowCount(),
+      [&](size_t position) { return dead_rows.IsDeleted(position); }));
+}
+
+absl::Status LiveSegment::MergeUpdates() {
+  if (updates.GetMaxRowCount() == 0) return absl::OkStatus();
+  const size_t row_count = segment->GetRowCount();
+  SIVF_ASSIGN_OR_RETURN(
+      DeleteBitmap merged,
+      DeleteBitmap::Parse(
+          SerializeWithUpdates(bitmap ? *bitmap : DeleteBitmap(row_count)),
+          row_count));
+  bitmap = std::make_shared<DeleteBitmap>(std::move(merged));
+  updates = {};
+  return absl::OkStatus();
 }
 
 }  // namespace sivf

@@ -48,6 +48,12 @@ struct LiveSegment {
   absl::Status MarkChangedRows(const ChangeSnapshot& changes, LogIndex index,
                                DeleteBitmap& dead_rows) const;
 
+  // Returns a bitmap file of `dead_rows` that has the other rows' attributes.
+  std::string SerializeWithUpdates(const DeleteBitmap& dead_rows) const;
+
+  // Moves `updates` into the attributes of a new `bitmap`. Not thread-safe.
+  absl::Status MergeUpdates();
+
   const proto::SegmentInfo* info = nullptr;
   std::shared_ptr<const Segment> segment;
   std::shared_ptr<const DeleteBitmap> bitmap;  // Null if `info` names none.

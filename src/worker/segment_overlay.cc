@@ -7,6 +7,7 @@
 
 #include "log/replicated_log.h"
 #include "metadata/manifest.h"
+#include "metadata/state_limits.h"
 #include "worker/read/filter_steps.h"
 #include "worker/read/read_operation.h"
 
@@ -72,8 +73,27 @@ absl::Status SegmentOverlay::EvaluateEdits(const EditSnapshot& edits,
     progress_ = {};
     evaluated_index_ = logged.index;
     remaining = remaining.subspan(1);
+    if (logged.edit->has_filter() && ShouldMergeVersions(edits, index, live)) {
+      SIVF_RETURN_IF_ERROR(live.MergeUpdates());
+      byte_budget -= live.segment->GetRowCount() * kRowSearchBytes;
+      latest_ = {logged.index, live.updates, live.bitmap};
+      unpublished_versions_ = {*latest_};
+      merged_index_ = logged.index;
+    }
   }
   return absl::OkStatus();
+}
+
+bool SegmentOverlay::ShouldMergeVersions(const EditSnapshot& edits,
+                                         LogIndex index,
+                                         const LiveSegment& live) const {
+  const auto get_weight = [&](LogIndex begin_index, LogIndex end_index) {
+    return edits.GetLoadAfter(begin_index).filter_weight -
+           edits.GetLoadAfter(end_index).filter_weight;
+  };
+  return get_weight(evaluated_index_, index) > kMaxImportFilterWeight &&
+         get_weight(std::max(merged_index_, GetEditIndex(*live.info)),
+                    evaluated_index_) >= kMaxFilterWeight;
 }
 
 absl::StatusOr<bool> SegmentOverlay::EvaluateNextIds(const LoggedEdit& logged,
@@ -155,6 +175,9 @@ bool SegmentOverlay::EvaluateNextRows(const LoggedEdit& logged,
 }
 
 void SegmentOverlay::PublishVersions() {
+  if (std::exchange(min_published_index_, merged_index_) != merged_index_) {
+    versions_.clear();
+  }
   std::ranges::move(unpublished_versions_, std::back_inserter(versions_));
   unpublished_versions_.clear();
   published_index_ = evaluated_index_;
@@ -203,6 +226,12 @@ Task<OverlayCache::Outcome> OverlayCache::ApplyEdits(
   }
   Outcome outcome;
   while (outcome.status.ok()) {
+    for (auto& [entry, live] : pending) {
+      // Only this call uses the new overlay.
+      if (entry->overlay.HasDiscardedVersion(index)) {
+        entry = std::make_shared<Entry>();
+      }
+    }
     // Takes no more than a slice can evaluate, so other calls take the rest.
     std::vector<Target> slice;
     uint64_t slice_bytes = 0;

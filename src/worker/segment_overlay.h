@@ -15,7 +15,8 @@
 namespace sivf {
 
 // The effects of the unfolded edits on one segment, at every log index up to
-// the greatest that was requested. Each edit is evaluated once.
+// the greatest that was requested. Each edit is evaluated once. Of a long
+// backlog of writes by filter, only the latest versions are kept.
 //
 // All calls pass the same segment as its files have it, with the same edit
 // index, and `edits` of a snapshot that has it and is not before `index`. One
@@ -35,7 +36,11 @@ class SegmentOverlay {
   uint64_t EstimateRemainingBytes(const EditSnapshot& edits, LogIndex index,
                                   const LiveSegment& stored) const;
 
-  // Gives `live` the rows and attributes as of `index`.
+  bool HasDiscardedVersion(LogIndex index) const {
+    return index < min_published_index_;
+  }
+
+  // Gives `live` the rows and attributes as of `index`, unless discarded.
   void SelectVersion(LogIndex index, LiveSegment& live) const;
 
   // Does all of the above, in time linear in the rows and the edits.
@@ -66,12 +71,19 @@ class SegmentOverlay {
   bool EvaluateNextRows(const LoggedEdit& logged, LiveSegment& live,
                         int64_t& byte_budget);
 
+  // Returns whether the versions up to `evaluated_index_` are many, and far
+  // behind `index`.
+  bool ShouldMergeVersions(const EditSnapshot& edits, LogIndex index,
+                           const LiveSegment& live) const;
+
   // The state of EvaluateEdits.
+  LogIndex merged_index_ = 0;  // It has discarded the earlier versions.
   LogIndex evaluated_index_ = 0;
   Progress progress_;
   std::optional<Version> latest_;
   std::vector<Version> unpublished_versions_;
 
+  LogIndex min_published_index_ = 0;
   LogIndex published_index_ = 0;
   std::vector<Version> versions_;  // One per edit that had an effect.
 };

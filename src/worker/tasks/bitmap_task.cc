@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <iterator>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -11,7 +10,6 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "metadata/import_edits.h"
-#include "metadata/state_limits.h"
 #include "worker/tasks/record_files.h"
 #include "worker/tasks/row_stream.h"
 #include "worker/tasks/tasks.h"
@@ -60,27 +58,6 @@ class OverridingIds {
   IdRange range_;
 };
 
-// Returns a bitmap file that also has the attributes of the live rows.
-std::string SerializeWithUpdates(const LiveSegment& live,
-                                 const DeleteBitmap& dead_rows) {
-  return dead_rows.SerializeWithAttributes(live.updates.Serialize(
-      live.GetColumns(), dead_rows.GetRowCount(),
-      [&](size_t position) { return dead_rows.IsDeleted(position); }));
-}
-
-// Returns the last index of a prefix of `edits`, which is not empty, for which
-// an overlay needs little memory.
-LogIndex FindBatchEnd(std::span<const LoggedEdit> edits) {
-  const uint64_t max_weight =
-      edits.front().preceding_load.filter_weight + kMaxFilterWeight;
-  return std::prev(std::ranges::upper_bound(
-                       edits, max_weight, {},
-                       [](const LoggedEdit& logged) {
-                         return logged.preceding_load.filter_weight;
-                       }))
-      ->index;
-}
-
 class BitmapBuilder {
  public:
   BitmapBuilder(const TaskContext& task,
@@ -123,7 +100,13 @@ class BitmapBuilder {
     DeleteBitmap dead_rows{0};
     absl::Status status;  // Of reading its IDs.
     size_t initial_dead_count = 0;
-    bool has_folded_updates = false;  // They are in `dead_rows`.
+    std::shared_ptr<const DeleteBitmap> stored_bitmap;  // May be null.
+
+    // Whether `dead_rows` has other attributes than the files.
+    bool HasMergedUpdates() const {
+      return dead_rows.GetAttributes() !=
+             (stored_bitmap ? stored_bitmap->GetAttributes() : nullptr);
+    }
   };
 
   // RunConcurrently starts the calls in order, so the response is ordered.
@@ -146,6 +129,7 @@ class BitmapBuilder {
     SIVF_CO_ASSIGN_OR_RETURN(target.live,
                              co_await task_.context.cache.LoadSegment(
                                  *info, *snapshot_.manifest, throttle_));
+    target.stored_bitmap = target.live.bitmap;
     SIVF_CO_RETURN_IF_ERROR(
         co_await throttle_.AdmitBytes(info->row_count() * sizeof(RowId)));
     const absl::Status status =
@@ -169,7 +153,7 @@ class BitmapBuilder {
         GetImportRecord(*snapshot_.manifest, request_.import_job_id()));
     if (targets_.empty()) co_return absl::OkStatus();
     // All targets have the same edit index.
-    LogIndex index = targets_.front().live.info->edit_index();
+    const LogIndex index = targets_.front().live.info->edit_index();
     for (const proto::ImportRecordFile& file : record->files()) {
       if (file.last_edit_index() <= index ||
           file.previous_edit_index() >= request_.last_edit_index()) {
@@ -178,48 +162,36 @@ class BitmapBuilder {
       SIVF_CO_ASSIGN_OR_RETURN(
           const EditSnapshot edits,
           co_await ReadRecordEdits(task_, file, throttle_));
-      SIVF_CO_RETURN_IF_ERROR(co_await ApplyEdits(edits, index));
-    }
-    index = std::max(index, record->spilled_edit_index());
-    co_return co_await ApplyEdits(snapshot_.edits, index);
-  }
-
-  // Applies those of `edits` after `index` that the request asks for.
-  Task<absl::Status> ApplyEdits(const EditSnapshot& edits, LogIndex index) {
-    while (index < request_.last_edit_index() &&
-           !edits.GetEditsAfter(index).empty()) {
       SIVF_CO_RETURN_IF_ERROR(task_.CheckCancellation());
-      const LogIndex last_index = std::min(
-          FindBatchEnd(edits.GetEditsAfter(index)), request_.last_edit_index());
-      co_await task_.RunInBackground([&] {
-        ParallelFor(
-            task_.context.node.background_executor, targets_.size(),
-            [&](size_t target_index) {
-              Target& target = targets_[target_index];
-              target.status.Update(FoldEdits(edits, index, last_index, target));
-            });
-      });
-      index = last_index;
+      co_await ApplyEdits(edits, index);
     }
+    co_await ApplyEdits(snapshot_.edits,
+                        std::max(index, record->spilled_edit_index()));
     co_return absl::OkStatus();
   }
 
-  // Gives `target.dead_rows` the effects of the edits in (`index`,
-  // `last_index`]. It then refers to none of them.
-  static absl::Status FoldEdits(const EditSnapshot& edits, LogIndex index,
-                                LogIndex last_index, Target& target) {
+  // Applies those of `edits` after `index` that the request asks for.
+  Task<> ApplyEdits(const EditSnapshot& edits, LogIndex index) {
+    co_await task_.RunInBackground([&] {
+      ParallelFor(task_.context.node.background_executor, targets_.size(),
+                  [&](size_t target_index) {
+                    Target& target = targets_[target_index];
+                    target.status.Update(FoldEdits(edits, index, target));
+                  });
+    });
+  }
+
+  // Afterwards, `target.dead_rows` has the effects, and refers to no edit.
+  absl::Status FoldEdits(const EditSnapshot& edits, LogIndex index,
+                         Target& target) const {
     proto::SegmentInfo info = *target.live.info;
     info.set_edit_index(index);
     LiveSegment live{&info, target.live.segment,
                      std::make_shared<DeleteBitmap>(target.dead_rows)};
-    SIVF_RETURN_IF_ERROR(SegmentOverlay().ApplyEdits(edits, last_index, live));
+    SIVF_RETURN_IF_ERROR(
+        SegmentOverlay().ApplyEdits(edits, request_.last_edit_index(), live));
+    SIVF_RETURN_IF_ERROR(live.MergeUpdates());
     target.dead_rows = *live.bitmap;
-    if (live.updates.GetMaxRowCount() == 0) return absl::OkStatus();
-    SIVF_ASSIGN_OR_RETURN(
-        target.dead_rows,
-        DeleteBitmap::Parse(SerializeWithUpdates(live, target.dead_rows),
-                            info.row_count()));
-    target.has_folded_updates = true;
     return absl::OkStatus();
   }
 
@@ -351,7 +323,7 @@ class BitmapBuilder {
     const bool has_updates = target.live.updates.GetMaxRowCount() > 0;
     result.set_deleted_row_count(target.dead_rows.GetDeletedCount());
     if (request_.is_count_only() ||
-        (!has_updates && !target.has_folded_updates &&
+        (!has_updates && !target.HasMergedUpdates() &&
          result.deleted_row_count() == target.live.info->deleted_row_count())) {
       co_return absl::OkStatus();
     }
@@ -359,7 +331,7 @@ class BitmapBuilder {
     std::string contents;
     if (has_updates) {
       contents = co_await task_.RunInBackground(
-          [&] { return SerializeWithUpdates(target.live, target.dead_rows); });
+          [&] { return target.live.SerializeWithUpdates(target.dead_rows); });
     } else {
       contents = target.dead_rows.Serialize();
     }
