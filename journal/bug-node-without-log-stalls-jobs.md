@@ -20,7 +20,7 @@ stalled log resigns if another candidate reports no lag.
 **Cost.** One optional field in `Ping`. The first task still waits about 10 s. A node whose download of a checkpoint exceeds 10 s plus the repair delay
 loses its segments of that collection to repair.
 
-**Limit.** If every candidate has a log that it cannot load, the controller stays, and its own such collection has no maintenance.
+Candidates that each lack another log [take turns](bug-no-candidate-has-all-logs.md).
 
 **Tests.** `StalledLogTest`; the two `AvoidsWorker` tests and `ControllerThatCannotLoadALogResigns` fail without the fix. `worker_without_outgoing_calls_stops_jobs.py` and both
 cases of `node_without_loaded_log_stops_maintenance.py` pass.

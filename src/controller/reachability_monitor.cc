@@ -5,6 +5,7 @@
 
 #include "base/async.h"
 #include "base/logging.h"
+#include "controller/policy/training_policy.h"
 #include "metadata/worker_methods.h"
 
 namespace sivf {
@@ -22,6 +23,10 @@ constexpr int kLogStallPingCount = 10;
 
 // Lets every node of a minority resign before the first is a candidate again.
 constexpr Duration kResignationDuration = 30s;
+
+// Candidates that each lack some log take turns of at least this duration. It
+// exceeds the default repair delay, after which they need no turns.
+constexpr Duration kMinTurnDuration = 2min;
 
 }  // namespace
 
@@ -99,7 +104,7 @@ Task<> ReachabilityMonitor::PingRepeatedly(NodeId node_id) {
                HasOtherCandidate()) {
       Spawn(loop, ResignTemporarily("the disk is stalled"));
     } else if (node_id == node_.node_id && HasStalledLog(node_id) &&
-               HasCandidateWithoutLag()) {
+               HasBetterCandidate()) {
       Spawn(loop, ResignTemporarily("this node cannot follow a log"));
     }
     co_await SleepFor(loop, start_time + kPingInterval - loop.GetTime());
@@ -170,16 +175,38 @@ bool ReachabilityMonitor::HasStalledLog(const NodeId& node_id) const {
          });
 }
 
-// Each change of controller restarts the jobs of all collections, so the role
-// must not circulate among nodes that each lack some log.
-bool ReachabilityMonitor::HasCandidateWithoutLag() const {
+// Each change of controller restarts the jobs of all collections, so a
+// candidate that lacks another log gets the role only between them.
+bool ReachabilityMonitor::HasBetterCandidate() const {
+  const auto follows_overdue_log = [&](const LogLags& candidate_lags) {
+    return std::ranges::any_of(
+        log_lags_.at(node_.node_id), [&](const auto& entry) {
+          const auto& [collection_id, lag] = entry;
+          return lag.stall_time.has_value() &&
+                 node_.loop.GetTime() - *lag.stall_time >= kMinTurnDuration &&
+                 !candidate_lags.contains(collection_id);
+        });
+  };
   return std::ranges::any_of(
       directory_.GetView()->members, [&](const auto& entry) {
         const auto& [node_id, member] = entry;
+        const auto lags = log_lags_.find(node_id);
         return member.is_live && member.registration.is_controller() &&
                !member.IsRemoved() && !LacksDirectLink(node_id) &&
                !stalled_node_ids_.contains(node_id) &&
-               !log_lags_.contains(node_id);
+               (lags == log_lags_.end() ||
+                (follows_overdue_log(lags->second) && !HasRunningWork()));
+      });
+}
+
+bool ReachabilityMonitor::HasRunningWork() const {
+  return std::ranges::any_of(
+      registry_.GetCollections(), [&](const auto& entry) {
+        const proto::Manifest& manifest =
+            *entry.second->GetLatestSnapshot().manifest;
+        return !log_lags_.at(node_.node_id).contains(entry.first) &&
+               (!manifest.transactions().empty() ||
+                FindNextJob(manifest) != nullptr);
       });
 }
 

@@ -61,7 +61,9 @@ class ReachabilityMonitor {
   void SetStalled(const NodeId& node_id, bool is_stalled);
   void UpdateLogLags(const NodeId& node_id, const proto::Ping& response);
   bool HasStalledLog(const NodeId& node_id) const;
-  bool HasCandidateWithoutLag() const;
+  // Requires that this node has a stalled log.
+  bool HasBetterCandidate() const;
+  bool HasRunningWork() const;
   bool IsInMinority() const;
   bool HasOtherCandidate() const;
   Task<> ResignTemporarily(const char* reason);

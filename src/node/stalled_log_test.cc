@@ -133,6 +133,38 @@ TEST_P(StalledLogTest, ControllerThatCannotLoadALogResigns) {
   collection_->VerifyRows();
 }
 
+TEST_P(StalledLogTest, CandidatesThatEachLackAnotherLogTakeTurns) {
+  StartCluster(/*node_count=*/3);
+  SimulatedNodes& nodes = GetNodes();
+  const std::vector<std::string> names = {"first", "second", "third"};
+  proto::CollectionSettings settings;
+  settings.set_dimension(MaintainedCollection::kDimension);
+  for (size_t node = 0; node < names.size(); ++node) {
+    ASSERT_OK(
+        nodes.Call(node, &Service::CreateCollection, names[node], settings));
+    ASSERT_OK(nodes.UpsertRows(node, names[node],
+                               collection_->GenerateRows(0, kRowCount)));
+  }
+  nodes.RunFor(10s);
+  for (size_t node = 0; node < names.size(); ++node) {
+    const auto& collections =
+        nodes.GetNode(node).GetRegistry().GetCollections();
+    const auto entry = std::ranges::find(
+        collections, names[node],
+        [](const auto& entry) { return entry.second->GetName(); });
+    RestartWithUnloadableLog(node, entry->first);
+    nodes.RunFor(20s);
+  }
+  nodes.RunFor(1min);
+  const size_t controller = collection_->FindController().value();
+  const size_t client = (controller + 1) % names.size();
+  const auto job_id =
+      nodes.Call(client, &Service::StartCompaction, names[controller], false);
+  EXPECT_TRUE(nodes.RunUntil(
+      [&] { return collection_->FindController() != controller; }, 3min));
+  EXPECT_OK(nodes.WaitForJob(client, job_id));
+}
+
 TEST_P(StalledLogTest, ControllerStaysIfNoCandidateCanLoadTheLog) {
   StartCluster(/*node_count=*/3);
   const size_t controller = collection_->FindController().value();
