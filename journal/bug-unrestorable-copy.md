@@ -19,6 +19,6 @@ and has not reported the segment, or if no other worker exists.
 | Count the copy as lost, not as draining | If two segments of a shard fail on different holders, the shard would have no source. |
 | A list in each ping | It is as good, but the report costs a healthy cluster nothing and takes the existing relays. |
 
-**Cost.** One more RPC method, which a healthy worker never calls. `under_replicated_segment_count` still counts live holders; the node's `/readyz` shows the failure.
+**Cost.** One more RPC method, which a healthy worker never calls.
 
 **Tests.** `SingleFaultTest.ReplacesACopyThatItsHolderCannotRewrite` and `RepairPolicyTest.ReplacesAFailedHolderGivenASourceAndADestination`.

@@ -81,6 +81,5 @@ The filtered search was slower in every comparison, but so was the unfiltered on
 ## Open
 
 - The growth of an update by filter is estimated from 64 rows, without the earlier patches that it copies. Each coordinator knows only its own updates in flight, and admits one large one at a time. That took the last row of the table from 1,499 to 1,130 MiB, which still exceeds the budget.
-- A fold's transaction holds a second copy of a worker's updated attributes. Like a build, it does not count. [Another file](bug-folds-exceed-memory-budget.md) has the rest of its memory.
 - Deletes are never refused for memory, so they can fill the change history up to its limit of 512 MB per collection while folds are impossible.
 - Each updated ID is searched in every segment whose ID range has it.

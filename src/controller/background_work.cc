@@ -174,7 +174,8 @@ Task<absl::Status> SegmentMover::operator()(Term& term) {
       nodes.GetLostNodes(),
       nodes.GetDrainingNodes(),
       nodes.GetWorkerZones(),
-      failed_copies_.GetFailedHolders(term.GetCollection()->GetId())};
+      failed_copies_.GetFailedHolders(term.GetCollection()->GetId(),
+                                      nodes.GetRepairDelay())};
   std::erase_if(failure_times_, [&](const auto& entry) {
     return FindSegment(*manifest, entry.first) == nullptr;
   });

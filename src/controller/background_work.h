@@ -6,9 +6,9 @@
 #include <memory>
 #include <optional>
 
-#include "controller/failed_copy_tracker.h"
 #include "controller/policy/repair_policy.h"
 #include "controller/term.h"
+#include "metadata/failed_copy_tracker.h"
 
 namespace sivf {
 

@@ -5,7 +5,6 @@
 
 #include "base/logging.h"
 #include "controller/background_work.h"
-#include "controller/failed_copy_tracker.h"
 #include "controller/fold_pacer.h"
 #include "controller/history_trimming.h"
 #include "controller/jobs.h"
@@ -92,7 +91,8 @@ Task<> RunTerm(std::shared_ptr<Term> term, RecallCollector& recall,
   add_planner("training", TrainingScheduler());
   add_activity("flush", TailFlusher());
   add_planner("merge", SegmentMerger());
-  add_planner("fold", FoldPacer(ChangeFolder(), max_replaced_bitmap_bytes));
+  add_planner("fold", FoldPacer(ChangeFolder(max_replaced_bitmap_bytes),
+                                max_replaced_bitmap_bytes));
   add_activity("import record", SpillNextImportRecord);
   add_activity("import record repair", MoveRecordFiles);
   add_activity("audited levels",
@@ -118,7 +118,7 @@ class ControllerImpl final : public Controller {
                  node.background_executor,
                  options.min_rewrite_step_bytes},
         recall_(context_, registry),
-        failed_copies_(node, options.repair_delay),
+        failed_copies_(registry.GetFailedCopies()),
         balancer_(node.loop),
         view_changed_(node.loop) {
     directory.Subscribe([this] { view_changed_.NotifyAll(); });
@@ -180,7 +180,7 @@ class ControllerImpl final : public Controller {
   NodeTracker nodes_;
   ControllerContext context_;
   RecallCollector recall_;
-  FailedCopyTracker failed_copies_;
+  FailedCopyTracker& failed_copies_;
   WorkerBalancer balancer_;
   Notifier view_changed_;
 };

@@ -13,11 +13,27 @@ namespace {
 // A worker keeps the bytes of a file's attributes, and their columns.
 constexpr uint64_t kMemoryBytesPerFileByte = 2;
 
-// Returns the most memory that one worker has in replaced bitmap files.
+// The most memory that one worker has in the bitmap files of some segments.
+class BitmapMemory {
+ public:
+  void AddSegment(const proto::SegmentInfo& segment) {
+    for (const NodeId& node_id : segment.node_ids()) {
+      byte_counts_[node_id] +=
+          kMemoryBytesPerFileByte * segment.delete_bitmap().byte_count();
+      max_byte_count_ = std::max(max_byte_count_, byte_counts_[node_id]);
+    }
+  }
+
+  uint64_t GetMaxByteCount() const { return max_byte_count_; }
+
+ private:
+  std::map<NodeId, uint64_t> byte_counts_;
+  uint64_t max_byte_count_ = 0;
+};
+
 uint64_t EstimateReplacedBytes(const proto::Manifest& previous,
                                const proto::Manifest& current) {
-  std::map<NodeId, uint64_t> byte_counts;
-  uint64_t max_byte_count = 0;
+  BitmapMemory memory;
   const ManifestDelta delta = ComputeManifestDelta(previous, current);
   for (const proto::SegmentInfo* segment : delta.removed) {
     const proto::FileReference& file = segment->delete_bitmap();
@@ -26,12 +42,9 @@ uint64_t EstimateReplacedBytes(const proto::Manifest& previous,
         updated->delete_bitmap().nonce() == file.nonce()) {
       continue;
     }
-    for (const NodeId& node_id : segment->node_ids()) {
-      max_byte_count =
-          std::max(max_byte_count, byte_counts[node_id] += file.byte_count());
-    }
+    memory.AddSegment(*segment);
   }
-  return kMemoryBytesPerFileByte * max_byte_count;
+  return memory.GetMaxByteCount();
 }
 
 }  // namespace
@@ -54,6 +67,17 @@ Task<absl::Status> FoldPacer::operator()(Term& term) {
                                EstimateReplacedBytes(*previous, *current)});
   }
   co_return status;
+}
+
+Segments LimitFoldInputs(Segments inputs, uint64_t max_replaced_bytes) {
+  BitmapMemory memory;
+  for (size_t i = 0; i < inputs.size(); ++i) {
+    memory.AddSegment(inputs[i]);
+    if (memory.GetMaxByteCount() > max_replaced_bytes) {
+      inputs.resize(std::max<size_t>(i, 1));
+    }
+  }
+  return inputs;
 }
 
 }  // namespace sivf

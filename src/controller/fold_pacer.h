@@ -5,6 +5,7 @@
 #include <functional>
 #include <utility>
 
+#include "controller/policy/compaction_policy.h"
 #include "controller/term.h"
 
 namespace sivf {
@@ -32,5 +33,10 @@ class FoldPacer {
   uint64_t max_replaced_bytes_;
   std::deque<ReplacedFiles> replaced_files_;
 };
+
+// Returns a prefix of `inputs`, not empty unless they are, whose bitmap files
+// take at most `max_replaced_bytes` of each holder's memory. A fold holds them
+// beside their successors.
+Segments LimitFoldInputs(Segments inputs, uint64_t max_replaced_bytes);
 
 }  // namespace sivf

@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "controller/fold_pacer.h"
 #include "controller/jobs.h"
 #include "controller/policy/edit_fold_policy.h"
 #include "controller/procedures/fold.h"
@@ -179,14 +180,27 @@ Task<absl::Status> ChangeFolder::FoldNextSegments(Term& term) {
   }
   if (inputs.empty()) co_return absl::OkStatus();
   if (std::ranges::none_of(inputs, is_overdue)) {
-    co_return co_await RunRoutineFold(term, GetSegmentIds(inputs));
+    co_return co_await RunRoutineFold(term,
+                                      SelectNextInputs(std::move(inputs)));
   }
-  co_return co_await RunUrgentFold(term, GetSegmentIds(inputs));
+  co_return co_await RunUrgentFold(term, SelectNextInputs(std::move(inputs)));
+}
+
+std::vector<SegmentId> ChangeFolder::SelectNextInputs(Segments inputs) {
+  // Round robin, so that each segment is reached beside a feed of updates.
+  std::ranges::sort(inputs, {}, [this](const proto::SegmentInfo& segment) {
+    return std::pair(segment.segment_id() <= last_selected_id_,
+                     segment.segment_id());
+  });
+  inputs = LimitFoldInputs(std::move(inputs), max_replaced_bytes_);
+  last_selected_id_ = inputs.back().segment_id();
+  std::vector<SegmentId> segment_ids = GetSegmentIds(inputs);
+  std::ranges::sort(segment_ids);
+  return segment_ids;
 }
 
 Task<absl::Status> ChangeFolder::RunUrgentFold(
     Term& term, std::vector<SegmentId> segment_ids) {
-  std::ranges::sort(segment_ids);
   const bool is_partial = segment_ids.size() > max_urgent_segment_count_;
   if (is_partial) {
     // Round robin, so that a segment that fails blocks no other.

@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "controller/policy/compaction_policy.h"
 #include "controller/term.h"
 
 namespace sivf {
@@ -16,6 +17,10 @@ namespace sivf {
 // holder, because only a fold makes the rewrites due that free space.
 class ChangeFolder {
  public:
+  // See LimitFoldInputs.
+  explicit ChangeFolder(uint64_t max_replaced_bytes)
+      : max_replaced_bytes_(max_replaced_bytes) {}
+
   Task<absl::Status> operator()(Term& term);
 
  private:
@@ -27,6 +32,9 @@ class ChangeFolder {
 
   Task<absl::Status> FoldNextSegments(Term& term);
 
+  // Returns the ascending IDs of as many `inputs` as the memory allows.
+  std::vector<SegmentId> SelectNextInputs(Segments inputs);
+
   // Requires that `segment_ids` ascend and are not empty.
   Task<absl::Status> RunRoutineFold(Term& term,
                                     std::vector<SegmentId> segment_ids);
@@ -36,6 +44,9 @@ class ChangeFolder {
   Task<absl::Status> RunUrgentFold(Term& term,
                                    std::vector<SegmentId> segment_ids);
 
+  uint64_t max_replaced_bytes_;
+  // The last input that SelectNextInputs has selected.
+  SegmentId last_selected_id_ = 0;
   std::optional<DiskFailures> disk_failures_;
   size_t max_urgent_segment_count_ = SIZE_MAX;
   // The latest input of a fold that has omitted segments.

@@ -38,6 +38,7 @@ class NodeTracker {
   // Returns the nodes that have been absent for at least `min_duration`.
   NodeIds GetAbsentNodes(Duration min_duration) const;
 
+  Duration GetRepairDelay() const { return repair_delay_; }
   NodeIds GetLostNodes() const { return GetAbsentNodes(repair_delay_); }
 
   // Returns the nodes that are draining or removed, whether live or not.

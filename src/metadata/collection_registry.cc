@@ -5,6 +5,7 @@
 #include "base/async.h"
 #include "base/logging.h"
 #include "cluster/record_file.h"
+#include "metadata/failed_copy_tracker.h"
 #include "quarantine/data_layout.h"
 #include "quarantine/quarantine_monitor.h"
 
@@ -56,7 +57,8 @@ CollectionRegistry::CollectionRegistry(const NodeContext& context,
       log_service_(LogService::Start(
           context, [&directory] { return GetLiveNodeIds(directory); },
           AddDirectory(log_options, directory))),
-      quarantine_(std::make_unique<QuarantineMonitor>(context)) {
+      quarantine_(std::make_unique<QuarantineMonitor>(context)),
+      failed_copies_(std::make_unique<FailedCopyTracker>(context)) {
   directory_.GetCatalog().SetLivenessCheck(
       [this](CollectionId id, MonotonicTime time) {
         const auto found = collections_.find(id);

@@ -20,6 +20,7 @@ namespace proto {
 class HistoryRecord;
 }  // namespace proto
 
+class FailedCopyTracker;
 class QuarantineMonitor;
 
 // Keeps one Collection open for each entry of the catalog. Use it on the loop.
@@ -45,6 +46,7 @@ class CollectionRegistry {
 
   LogService& GetLogService() const { return *log_service_; }
   const QuarantineMonitor& GetQuarantine() const { return *quarantine_; }
+  FailedCopyTracker& GetFailedCopies() const { return *failed_copies_; }
 
   // Yields once the files of a dropped collection may be removed. If this node
   // has missed the drop in the log, they are in the quarantine by then.
@@ -116,6 +118,7 @@ class CollectionRegistry {
   ClusterDirectory& directory_;
   std::unique_ptr<LogService> log_service_;
   std::unique_ptr<QuarantineMonitor> quarantine_;
+  std::unique_ptr<FailedCopyTracker> failed_copies_;
   std::map<CollectionId, std::shared_ptr<Collection>> collections_;
   bool has_applied_view_ = false;
   std::map<CollectionId, MonotonicTime> creation_times_;

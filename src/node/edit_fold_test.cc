@@ -7,6 +7,7 @@
 #include "attributes/test_support.h"
 #include "base/logging.h"
 #include "base/test_support.h"
+#include "metadata/manifest.h"
 #include "metadata/state_limits.h"
 #include "node/simulated_nodes.h"
 
@@ -18,8 +19,9 @@ class EditFoldTest : public testing::Test {
   static constexpr size_t kNodeCount = 3;
   static constexpr size_t kDimension = 4;
 
-  explicit EditFoldTest(const NodeOptions& options = {})
-      : nodes_(/*seed=*/1, kNodeCount, options) {
+  explicit EditFoldTest(const NodeOptions& options = {},
+                        size_t node_count = kNodeCount)
+      : nodes_(/*seed=*/1, node_count, options) {
     SIVF_CHECK(nodes_.WaitUntilReady());
     SetMinimumSeverity(Severity::kError);
   }
@@ -58,10 +60,21 @@ class EditFoldTest : public testing::Test {
         .status();
   }
 
-  const proto::Manifest& GetManifest() {
-    const auto& collections = nodes_.GetNode(0).GetRegistry().GetCollections();
-    return *collections.begin()->second->GetLatestSnapshot().manifest;
+  absl::Status UpdateAllRows(int64_t price) {
+    return nodes_
+        .Call(0, &Service::EditRows, "items",
+              EditRequest{.filter = FilterExpression{proto::Filter::AND},
+                          .patches = {MakeRecord({{"price", price}})}},
+              std::nullopt)
+        .status();
   }
+
+  Collection& GetCollection() {
+    return *nodes_.GetNode(0).GetRegistry().GetCollections().begin()->second;
+  }
+
+  const Snapshot& GetSnapshot() { return GetCollection().GetLatestSnapshot(); }
+  const proto::Manifest& GetManifest() { return *GetSnapshot().manifest; }
 
   // Returns the transaction of a running calibration, or 0.
   LogIndex FindCalibration() {
@@ -102,11 +115,7 @@ TEST_F(EditFoldTest, DeletesByFilterProceedWhileOnlySomeBitmapsFit) {
   CreateCollection(kRowCount, kTitleBytes);
   ASSERT_OK(nodes_.Compact(0, "items"));
   // Afterwards, every bitmap file has the attributes of its segment.
-  ASSERT_OK(
-      nodes_.Call(0, &Service::EditRows, "items",
-                  EditRequest{.filter = FilterExpression{proto::Filter::AND},
-                              .patches = {MakeRecord({{"price", int64_t{1}}})}},
-                  std::nullopt));
+  ASSERT_OK(UpdateAllRows(/*price=*/1));
   nodes_.RunFor(30s);
   // The logs shrink once space is scarce, so the second pass takes that space.
   for (size_t pass = 0; pass < 2 * kNodeCount; ++pass) {
@@ -159,6 +168,74 @@ TEST_F(FoldPacerTest, WorkersRetainFewReplacedBitmapsBesideAFeed) {
                 3);
     }
   }
+}
+
+TEST_F(FoldPacerTest, EachFoldReplacesOnlyTheBitmapsThatFitIntoMemory) {
+  constexpr int64_t kSegmentCount = 10;
+  CreateCollection(kSegmentCount * kRowCount, kTitleBytes);
+  ASSERT_OK(nodes_.Compact(0, "items"));
+  ASSERT_OK(UpdateAllRows(/*price=*/1));
+  nodes_.RunFor(30s);
+  ASSERT_OK(UpdateAllRows(/*price=*/2));
+  const LogIndex index = GetSnapshot().index;
+  int max_input_count = 0;
+  EXPECT_TRUE(nodes_.RunUntil(
+      [&] {
+        for (const auto& transaction : GetManifest().transactions()) {
+          max_input_count =
+              std::max(max_input_count, transaction.segment_ids_size());
+        }
+        return HistoryRetention(GetSnapshot().manifest).segment_edit_index >
+               index;
+      },
+      2min));
+  EXPECT_GT(max_input_count, 0);
+  EXPECT_LT(max_input_count, GetManifest().segments_size() / 2);
+}
+
+class UnreachableSegmentTest : public EditFoldTest {
+ protected:
+  UnreachableSegmentTest() : EditFoldTest({}, /*node_count=*/5) {}
+};
+
+TEST_F(UnreachableSegmentTest, WritesByFilterContinueAndApplyAfterTheOutage) {
+  constexpr int64_t kRowCount = 2000;
+  CreateCollection(kRowCount, /*title_bytes=*/0);
+  ASSERT_OK(nodes_.Compact(0, "items"));
+  const std::vector<NodeId> replica_ids =
+      GetCollection().GetLog().GetStatus().replica_node_ids;
+  const auto& segments = GetManifest().segments();
+  const auto segment = std::ranges::find_if(segments, [&](const auto& info) {
+    return !IsHolder(info, nodes_.GetNodeId(0)) &&
+           std::ranges::count_if(replica_ids, [&](const NodeId& node_id) {
+             return IsHolder(info, node_id);
+           }) < 2;
+  });
+  ASSERT_NE(segment, segments.end());
+  std::vector<size_t> holders;
+  for (size_t node = 0; node < nodes_.GetNodeCount(); ++node) {
+    if (IsHolder(*segment, nodes_.GetNodeId(node))) holders.push_back(node);
+  }
+  for (const size_t node : holders) nodes_.CrashNode(node);
+  nodes_.RunFor(20s);
+
+  // An overlay keeps the versions of fewer. Only the first half have an effect.
+  constexpr int64_t kUpdateCount = kMaxImportFilterWeight / 2 + 100;
+  for (int64_t i = 0; i < kUpdateCount; ++i) {
+    ASSERT_OK(EditSeller(i < kUpdateCount / 2 ? i : -1,
+                         {MakeRecord({{"price", int64_t{1}}})}))
+        << "update " << i;
+    nodes_.RunFor(100ms);
+  }
+  for (const size_t node : holders) nodes_.StartNode(node);
+  ASSERT_TRUE(
+      nodes_.RunUntil([&] { return GetSnapshot().edits.IsEmpty(); }, 2min));
+  ASSERT_OK_AND_ASSIGN(
+      const RowCount count,
+      nodes_.Call(0, &Service::CountRows, "items",
+                  MakeComparison("price", FilterOperator::kEq, int64_t{1})));
+  // Each seller has two rows.
+  EXPECT_EQ(count.row_count, kUpdateCount);
 }
 
 }  // namespace

@@ -185,11 +185,17 @@ TEST_P(SingleFaultTest, ReplacesACopyThatItsHolderCannotRewrite) {
     return ReadWorkerFiles(nodes_, controller_).contains(name) &&
            ReadWorkerFiles(nodes_, client_).contains(name);
   };
+  const auto count_under_replicated_segments = [&] {
+    const auto cluster = nodes_.GetService(client_).DescribeCluster();
+    return cluster->collections.front().under_replicated_segment_count;
+  };
 
   nodes_.RunFor(90s);
   EXPECT_FALSE(has_two_intact_copies());
+  EXPECT_EQ(count_under_replicated_segments(), 1);
   nodes_.RunFor(30s);
   EXPECT_TRUE(has_two_intact_copies());
+  EXPECT_EQ(count_under_replicated_segments(), 0);
   collection_.VerifyRows();
 }
 

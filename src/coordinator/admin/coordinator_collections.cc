@@ -15,6 +15,7 @@
 #include "coordinator/fresh_read.h"
 #include "coordinator/request_checks.h"
 #include "coordinator/snapshot_reads.h"
+#include "metadata/failed_copy_tracker.h"
 #include "metadata/manifest.h"
 #include "quarantine/quarantine_monitor.h"
 #include "service/absent_alias_target.h"
@@ -66,21 +67,31 @@ std::string ListDifferentSettings(const proto::CollectionSettings& first,
   return names;
 }
 
-void AddSegmentHealth(const proto::Manifest& manifest, const ClusterView& view,
-                      CollectionHealth& health) {
+void AddSegmentHealth(
+    const proto::Manifest& manifest, const ClusterView& view,
+    const std::map<SegmentId, std::vector<NodeId>>& failed_holders,
+    CollectionHealth& health) {
   std::set<NodeId> awaited_node_ids;
   std::set<std::string_view> fingerprints;
   for (const proto::SegmentInfo& segment : manifest.segments()) {
-    const auto live_count = std::ranges::count_if(
-        segment.node_ids(), [&](const NodeId& id) { return view.IsLive(id); });
     ++health.segment_count;
     health.segment_row_count +=
         segment.row_count() - segment.deleted_row_count();
     fingerprints.insert(segment.fingerprint());
-    if (live_count < manifest.settings().replication_factor()) {
+    const auto failed = failed_holders.find(segment.segment_id());
+    const auto has_copy = [&](const NodeId& id) {
+      return view.IsLive(id) && (failed == failed_holders.end() ||
+                                 std::ranges::count(failed->second, id) == 0);
+    };
+    if (std::ranges::count_if(segment.node_ids(), has_copy) <
+        manifest.settings().replication_factor()) {
       ++health.under_replicated_segment_count;
     }
-    if (live_count > 0) continue;
+    if (std::ranges::any_of(segment.node_ids(), [&](const NodeId& id) {
+          return view.IsLive(id);
+        })) {
+      continue;
+    }
     health.unavailable_segment_ids.push_back(segment.segment_id());
     awaited_node_ids.insert(segment.node_ids().begin(),
                             segment.node_ids().end());
@@ -417,7 +428,10 @@ absl::StatusOr<ClusterDescription> Coordinator::DescribeCluster() {
       if (job.is_restore_record()) continue;
       ++cluster.collections.back().job_counts[{job.kind(), job.state()}];
     }
-    AddSegmentHealth(*snapshot.manifest, *view, cluster.collections.back());
+    AddSegmentHealth(*snapshot.manifest, *view,
+                     registry_.GetFailedCopies().GetFailedHolders(
+                         row_source.GetId(), /*min_duration=*/{}),
+                     cluster.collections.back());
     AddZoneWarning(*snapshot.manifest, cluster.collections.back(), worker_zones,
                    log_zones, cluster.zone_warnings);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/logging.h"
+#include "cluster/store_intervals.h"
 #include "metadata/manifest.h"
 #include "metadata/repair_methods.h"
 
@@ -181,11 +182,17 @@ Task<> Reconciler::ReportFailedCopies() {
       }
     }
     const auto view = context_->directory.GetView();
-    if (!request.segment_ids().empty() && view != nullptr &&
-        !view->controller_node_id.empty()) {
-      (co_await context_->peer_rpc.Call(view->controller_node_id,
-                                        kReportFailedCopies, request, deadline))
-          .IgnoreError();
+    if (!request.segment_ids().empty() && view != nullptr) {
+      std::vector<Task<absl::StatusOr<proto::ReportFailedCopiesResponse>>>
+          calls;
+      for (const auto& [node_id, member] : view->members) {
+        // These include the controller, and all that report the health.
+        if (member.is_live && !IsPureWorker(member.registration)) {
+          calls.push_back(context_->peer_rpc.Call(node_id, kReportFailedCopies,
+                                                  request, deadline));
+        }
+      }
+      co_await WaitForAll(loop, std::move(calls));
     }
     co_await SleepFor(loop, deadline - loop.GetTime());
   }

@@ -2,9 +2,9 @@
 
 #include <map>
 #include <utility>
+#include <vector>
 
 #include "cluster/node_context.h"
-#include "controller/policy/repair_policy.h"
 #include "metadata/repair_methods.h"
 
 namespace sivf {
@@ -15,13 +15,14 @@ namespace sivf {
 class FailedCopyTracker {
  public:
   // Serves the workers' reports.
-  FailedCopyTracker(const NodeContext& node, Duration repair_delay);
+  explicit FailedCopyTracker(const NodeContext& node);
 
   FailedCopyTracker(const FailedCopyTracker&) = delete;
   FailedCopyTracker& operator=(const FailedCopyTracker&) = delete;
 
-  // Returns the copies that have been reported for at least `repair_delay`.
-  FailedHolders GetFailedHolders(CollectionId collection_id);
+  // Returns the copies that have been reported for at least `min_duration`.
+  std::map<SegmentId, std::vector<NodeId>> GetFailedHolders(
+      CollectionId collection_id, Duration min_duration);
 
  private:
   struct Report {
@@ -34,7 +35,6 @@ class FailedCopyTracker {
   void RemoveExpiredReports();
 
   EventLoop& loop_;
-  const Duration repair_delay_;
   std::map<std::pair<CollectionId, NodeId>, Report> reports_;
 };
 

@@ -1,4 +1,4 @@
-#include "controller/failed_copy_tracker.h"
+#include "metadata/failed_copy_tracker.h"
 
 namespace sivf {
 namespace {
@@ -8,9 +8,8 @@ constexpr Duration kReportExpiry = 5 * kFailedCopyReportInterval;
 
 }  // namespace
 
-FailedCopyTracker::FailedCopyTracker(const NodeContext& node,
-                                     Duration repair_delay)
-    : loop_(node.loop), repair_delay_(repair_delay) {
+FailedCopyTracker::FailedCopyTracker(const NodeContext& node)
+    : loop_(node.loop) {
   node.GetRpc().Serve(
       kReportFailedCopies,
       [this](proto::ReportFailedCopiesRequest request, MonotonicTime) {
@@ -18,13 +17,14 @@ FailedCopyTracker::FailedCopyTracker(const NodeContext& node,
       });
 }
 
-FailedHolders FailedCopyTracker::GetFailedHolders(CollectionId collection_id) {
+std::map<SegmentId, std::vector<NodeId>> FailedCopyTracker::GetFailedHolders(
+    CollectionId collection_id, Duration min_duration) {
   RemoveExpiredReports();
-  FailedHolders holders;
+  std::map<SegmentId, std::vector<NodeId>> holders;
   for (const auto& [key, report] : reports_) {
     if (key.first != collection_id) continue;
     for (const auto& [segment_id, time] : report.first_report_times) {
-      if (report.arrival_time - time >= repair_delay_) {
+      if (report.arrival_time - time >= min_duration) {
         holders[segment_id].push_back(key.second);
       }
     }
