@@ -549,6 +549,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [many-elections-never-finish](bug-many-elections-never-finish.md),
 [moved-log-restarts-empty](bug-moved-log-restarts-empty.md),
 [node-without-log-stalls-jobs](bug-node-without-log-stalls-jobs.md),
+[no-candidate-has-all-logs](bug-no-candidate-has-all-logs.md),
 [rollback-check-during-load](bug-rollback-check-during-load.md),
 [slow-replica-is-readmitted](bug-slow-replica-is-readmitted.md),
 [stale-read-confirms-deposed-leader](bug-stale-read-confirms-deposed-leader.md),
@@ -562,6 +563,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [calibration-retains-history](bug-calibration-retains-history.md),
 [hung-data-file-stalls-folds](bug-hung-data-file-stalls-folds.md),
 [urgent-fold-exceeds-disk](bug-urgent-fold-exceeds-disk.md),
+[unreachable-segment-stops-filter-writes](bug-unreachable-segment-stops-filter-writes.md),
 [applied-request-refused-after-drain](bug-applied-request-refused-after-drain.md),
 [commit-on-departed-holders](bug-commit-on-departed-holders.md),
 [absent-worker-refuses-writes](bug-absent-worker-refuses-writes.md),
@@ -601,6 +603,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [console-shows-earlier-search](bug-console-shows-earlier-search.md),
 [export-is-quadratic](bug-export-is-quadratic.md),
 [folds-exceed-memory-budget](bug-folds-exceed-memory-budget.md),
+[running-fold-is-unbounded](bug-running-fold-is-unbounded.md),
 [grpc-arrays-exceed-memory](bug-grpc-arrays-exceed-memory.md),
 [identical-rows-stall-searches](bug-identical-rows-stall-searches.md),
 [large-upsert-needs-segments](bug-large-upsert-needs-segments.md),

@@ -16,5 +16,6 @@ The supervisor now remembers the term from the member's last response.
 A node whose view is over 5,000 revisions old reads all keys again.
 
 **Limit.** The detection takes 2 s, or 4 s if the status call hangs too. A stall that ends between the expiry of a lease and that time still revokes it. The nodes then register again.
+An earlier kill would replace a member after any short pause, which costs more than that. `tests/known_bugs/test_etcd_stall.py` shows the case.
 
 **Tests.** `test_history_is_compacted_by_its_size` and `test_stalled_leader_is_stopped_before_it_can_revoke_leases`.

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import subprocess
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -60,28 +61,46 @@ def test_history_is_compacted_by_its_size(stopped_deployment):  # noqa: F811
         wait_until(lambda: b"kvs" in read_revision(REVISION_COUNT - 500), "recent values remain")
 
 
-def try_stalling_leader(deployment: Deployment, supervisor_pids: list[int]) -> str | None:
-    """Returns the name of the leader if its supervisor stops it. It may have lost that role."""
+def find_leader(deployment: Deployment) -> int:
+    """Waits until all members are voters. The result may be outdated at once."""
     for index in HOST_INDEXES:
         # Only a voter accepts it.
         deployment.call_etcd(index, "put", key=b"sync")
-    index = next((index for index in HOST_INDEXES if is_leader(deployment, index)), None)
-    if index is None:
-        return None
+    return wait_until(
+        lambda: [index for index in HOST_INDEXES if is_leader(deployment, index)],
+        "etcd has a leader",
+    )[0]
 
-    def write_and_read_log() -> bool:
-        if tracer.poll():
-            pytest.skip(f"cannot trace etcd: strace has the exit status {tracer.returncode}")
-        deployment.call_etcd((index + 1) % len(HOST_INDEXES), "put", key=b"sync")
-        return "stalled as the leader" in (deployment.directory / f"etcd{index}.log").read_text()
 
+@contextlib.contextmanager
+def stall_syncs(supervisor_pid: int) -> Iterator[Callable[[], None]]:
+    """Blocks the member's syncs. Yields a function that skips the test if that has failed."""
     stall = ["-e", "trace=fdatasync", "-e", "inject=fdatasync:delay_enter=600s"]
-    targets = [f"--attach={pid}" for pid in list_child_pids(supervisor_pids[index])]
+    targets = [f"--attach={pid}" for pid in list_child_pids(supervisor_pid)]
     with subprocess.Popen(["strace", "-f", "-qq", "-o", "/dev/null", *stall, *targets]) as tracer:
+
+        def check_tracer() -> None:
+            if tracer.poll():
+                pytest.skip(f"cannot trace etcd: strace has the exit status {tracer.returncode}")
+
         try:
-            return f"etcd{index}" if poll_until(write_and_read_log, ATTEMPT_TIMEOUT_S) else None
+            yield check_tracer
         finally:
             tracer.kill()
+
+
+def try_stalling_leader(deployment: Deployment, supervisor_pids: list[int]) -> str | None:
+    """Returns the name of the leader if its supervisor stops it. It may have lost that role."""
+    index = find_leader(deployment)
+    with stall_syncs(supervisor_pids[index]) as check_tracer:
+
+        def write_and_read_log() -> bool:
+            check_tracer()
+            deployment.call_etcd((index + 1) % len(HOST_INDEXES), "put", key=b"sync")
+            log = (deployment.directory / f"etcd{index}.log").read_text()
+            return "stalled as the leader" in log
+
+        return f"etcd{index}" if poll_until(write_and_read_log, ATTEMPT_TIMEOUT_S) else None
 
 
 @pytest.mark.release_only
