@@ -91,7 +91,6 @@ With one writer the states are known, so its check needs no clock. It failed, as
 ## Open
 
 - An import's edits stayed in memory, so 200 s of a feed of 10,000 changes per second failed it. They have since [moved to files](bug-updates-fail-long-import.md).
-- A retry of an applied write returns its own log index, since a session stores only ranges of sequence numbers. For a write by filter, that is later than the index at which the rows matched.
 - A fold rewrites the attributes of every segment with an update, at least once per 16 MB of updates. At billions of rows with uniform updates, that is too often.
 - A worker keeps a segment's original columns beside the folded ones and their encoding, until a merge.
 

@@ -28,9 +28,8 @@ The Python client raises that error and discards its session. It does not resend
 At most 2 MiB per collection, in memory and in each checkpoint; 9 bytes per log entry; 0.8 µs per write in Python (measured). A duplicate
 scans the digests from the newest. A retry that comes more than 262,144 write requests late gets `UNKNOWN` instead of 200.
 
-A client that sends no nonce is not protected; `tests/known_bugs/test_writes_without_nonce.py` shows that. Requiring the field would close it, and has not been done:
-it would refuse the clients of 0.3.0 and the `sivf update` and `sivf delete` of 0.4.0, and the tests' own client must omit the field for the releases that do not know it.
-A reading of the code found that those two commands sent no nonce. They do since 0.5.0 (`test_edit_command_sends_a_nonce`).
+A client that sends no nonce got [a weaker protection later](bug-write-without-nonce-is-dropped.md).
+A reading of the code found that `sivf update` and `sivf delete` sent none. They do since 0.5.0 (`test_edit_command_sends_a_nonce`).
 
 ## Test
 

@@ -7,6 +7,7 @@
 #include "base/async.h"
 #include "base/bytes.h"
 #include "coordinator/admission/search_cost.h"
+#include "coordinator/content_digest.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/edit_compilation.h"
 #include "coordinator/edit_reads.h"
@@ -156,8 +157,10 @@ Task<absl::StatusOr<LogIndex>> ProposeWrite(
                                  payload.size(), growth_bytes, deadline));
   }
   SIVF_CO_RETURN_IF_ERROR(collection.CheckHistory(encoding_index));
-  co_return co_await collection.GetLog().AppendWithPriority(std::move(payload),
-                                                            priority, deadline);
+  SIVF_CO_ASSIGN_OR_RETURN(const LogIndex index,
+                           co_await collection.GetLog().AppendWithPriority(
+                               std::move(payload), priority, deadline));
+  co_return collection.GetEffectiveWriteIndex(index);
 }
 
 // Awaits `task` while it holds `byte_count` of `budget`, or yields its refusal.
@@ -370,6 +373,10 @@ Service::Result<LogIndex> Coordinator::WriteRows(
     const std::string& name, proto::Command command,
     const RequestVectors& vectors, const std::optional<WriteIdentity>& identity,
     MonotonicTime deadline, const EditRequest* edit) {
+  if (identity.has_value() && identity->nonce == 0) {
+    command.mutable_write_rows()->set_content_digest(
+        ComputeContentDigest(command.write_rows(), vectors, edit));
+  }
   proto::AliasUse alias_use = proto::ALIAS_NONE;
   const auto propose = [&](const CollectionPointer& collection) {
     if (identity.has_value()) {
@@ -377,7 +384,8 @@ Service::Result<LogIndex> Coordinator::WriteRows(
               FindFormerCollectionId(*collection, alias_use, identity)) {
         // The rows suit the alias's collection, and are never applied.
         proto::Command empty_write;
-        empty_write.mutable_write_rows();
+        empty_write.mutable_write_rows()->set_content_digest(
+            command.write_rows().content_digest());
         return AnswerFormerSession(*former_id, empty_write, *identity,
                                    deadline);
       }

@@ -17,6 +17,9 @@ constexpr Duration kFenceRetryDelay = 20ms;
 // A larger write takes over about a millisecond.
 constexpr size_t kMaxInlinePayloadBytes = size_t{1} << 20;
 
+// Far more entries than a node applies before their proposers resume.
+constexpr size_t kMaxRetryCount = size_t{1} << 14;
+
 absl::Status ApplyParsedCommand(CollectionState& state, LogIndex index,
                                 const absl::StatusOr<proto::Command>& command) {
   const absl::Status outcome = state.ApplyCommand(
@@ -172,6 +175,11 @@ Task<bool> Collection::IsAnsweredBySession(uint64_t session_id,
       .value_or(true);
 }
 
+LogIndex Collection::GetEffectiveWriteIndex(LogIndex index) const {
+  const auto found = original_write_indexes_.find(index);
+  return found == original_write_indexes_.end() ? index : found->second;
+}
+
 Task<bool> Collection::WaitForManifestChange(MonotonicTime deadline) {
   return manifest_changed_.WaitUntil(deadline);
 }
@@ -309,6 +317,12 @@ void Collection::PublishSnapshot() {
   filtered_row_count_ += state_->TakeFilteredRowCount();
   Snapshot snapshot = state_->GetSnapshot();
   snapshot.collection_id = id_;
+  if (const auto original_index = state_->GetOriginalWriteIndex()) {
+    original_write_indexes_[snapshot.index] = *original_index;
+    if (original_write_indexes_.size() > kMaxRetryCount) {
+      original_write_indexes_.erase(original_write_indexes_.begin());
+    }
+  }
   if (snapshot.manifest != GetLatestSnapshot().manifest) {
     UpdateSnapshotPins(snapshot, pins_);
     manifest_changed_.NotifyAll();

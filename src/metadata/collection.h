@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -92,6 +93,10 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   Task<bool> IsAnsweredBySession(uint64_t session_id, uint64_t sequence_number,
                                  MonotonicTime deadline);
 
+  // Returns the index at which the WriteRows that was just applied at `index`
+  // took effect. That of a retry precedes `index`.
+  LogIndex GetEffectiveWriteIndex(LogIndex index) const;
+
   // Counts EstimateTailBytes in `memory` from now on, and obeys its limits.
   void SetTailMemory(std::shared_ptr<TailMemory> memory);
 
@@ -158,6 +163,8 @@ class Collection final : public std::enable_shared_from_this<Collection>,
   // Set while the executor changes `*state_`: serializes the state before that.
   std::function<absl::StatusOr<std::string>()> serialize_previous_state_;
   std::deque<RetainedSnapshot> snapshots_;  // By ascending index; never empty.
+  // By the index of each recent retry, that of its original.
+  std::map<LogIndex, LogIndex> original_write_indexes_;
   SnapshotPins pins_;
   SnapshotLeases leases_;
   Notifier manifest_changed_;

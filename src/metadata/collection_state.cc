@@ -108,6 +108,7 @@ std::unique_ptr<CollectionState> CollectionState::CreateInitialState(
 absl::Status CollectionState::ApplyCommand(LogIndex index,
                                            const proto::Command& command) {
   index_ = index;
+  original_write_index_.reset();
   if (command.action_case() == proto::Command::ACTION_NOT_SET) {
     return absl::OkStatus();
   }
@@ -125,11 +126,13 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
     sessions_.OpenSession(index, GetStateLimits(*manifest_));
     return absl::OkStatus();
   }
+  const uint64_t nonce = sessions_.SelectNonce(
+      command.session_id(), command.nonce(), command.content_digest());
   if (command.session_id() != 0) {
     SIVF_ASSIGN_OR_RETURN(
         const bool is_applied,
         sessions_.IsApplied(command.session_id(), command.sequence_number(),
-                            command.nonce()));
+                            nonce));
     if (is_applied) return absl::OkStatus();
     SIVF_RETURN_IF_ERROR(sessions_.CheckAliasUse(
         command.session_id(), command.sequence_number(), command.alias_use()));
@@ -144,7 +147,7 @@ absl::Status CollectionState::ApplyCommand(LogIndex index,
   }
   if (command.session_id() != 0) {
     sessions_.MarkApplied(command.session_id(), command.sequence_number(),
-                          index, GetStateLimits(*original), command.nonce());
+                          index, GetStateLimits(*original), nonce);
   }
   return absl::OkStatus();
 }
@@ -183,12 +186,17 @@ Snapshot CollectionState::GetSnapshot() const {
 
 absl::Status CollectionState::WriteRows(const proto::Command& command) {
   const proto::WriteRows& write = command.write_rows();
+  const uint64_t nonce = sessions_.SelectNonce(
+      write.session_id(), write.nonce(), write.content_digest());
   if (write.session_id() != 0) {
-    SIVF_ASSIGN_OR_RETURN(
-        const bool is_applied,
-        sessions_.IsApplied(write.session_id(), write.sequence_number(),
-                            write.nonce()));
-    if (is_applied) return absl::OkStatus();
+    SIVF_ASSIGN_OR_RETURN(const bool is_applied,
+                          sessions_.IsApplied(write.session_id(),
+                                              write.sequence_number(), nonce));
+    if (is_applied) {
+      original_write_index_ = sessions_.FindWriteIndex(
+          write.session_id(), write.sequence_number(), nonce);
+      return absl::OkStatus();
+    }
     SIVF_RETURN_IF_ERROR(sessions_.CheckAliasUse(
         write.session_id(), write.sequence_number(), command.alias_use()));
   }
@@ -196,7 +204,7 @@ absl::Status CollectionState::WriteRows(const proto::Command& command) {
                                         : UpsertAndDeleteRows(write));
   if (write.session_id() != 0) {
     sessions_.MarkApplied(write.session_id(), write.sequence_number(), index_,
-                          GetStateLimits(*manifest_), write.nonce());
+                          GetStateLimits(*manifest_), nonce);
   }
   return absl::OkStatus();
 }

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <utility>
 #include <vector>
@@ -44,6 +45,12 @@ class CollectionState {
   Snapshot GetSnapshot() const;
 
   const SessionTable& GetSessions() const { return sessions_; }
+
+  // If the last command was the retry of an applied WriteRows, returns the
+  // index at which that was applied, unless the session table lacks it.
+  std::optional<LogIndex> GetOriginalWriteIndex() const {
+    return original_write_index_;
+  }
 
   // Returns how many tail rows the writes by filter have visited since the
   // previous call.
@@ -140,6 +147,7 @@ class CollectionState {
   size_t compacted_version_bytes_ = 0;  // Those that CompactTail had to keep.
   HistoryRetention retention_;          // Of `manifest_`.
   SessionTable sessions_;
+  std::optional<LogIndex> original_write_index_;
 };
 
 }  // namespace sivf

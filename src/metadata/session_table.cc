@@ -24,24 +24,44 @@ void SessionTable::OpenSession(LogIndex index,
   sessions_[index].last_used_index = index;
 }
 
+uint64_t SessionTable::SelectNonce(uint64_t session_id, uint64_t client_nonce,
+                                   uint64_t content_digest) const {
+  return client_nonce == 0 && session_id > max_undigested_session_id_
+             ? content_digest
+             : client_nonce;
+}
+
 absl::StatusOr<bool> SessionTable::IsApplied(uint64_t session_id,
                                              uint64_t sequence_number,
                                              uint64_t nonce) const {
   SIVF_ASSIGN_OR_RETURN(const bool is_applied,
                         IsNumberApplied(session_id, sequence_number));
   if (!is_applied || nonce == 0) return is_applied;
-  // A retry finds its digest near the end.
-  const uint64_t digest =
-      ComputeWriteDigest(session_id, sequence_number, nonce);
-  if (std::find(write_digests_.rbegin(), write_digests_.rend(), digest) !=
-      write_digests_.rend()) {
-    return true;
-  }
+  if (FindWrite(session_id, sequence_number, nonce) != nullptr) return true;
   return absl::UnknownError(absl::StrFormat(
-      "sequence_number %d was applied with another nonce, as by a copy of the "
-      "client process, or over %d writes ago; this request is not applied, and "
-      "further writes need a new session",
+      "sequence_number %d was applied with another nonce or content, as by a "
+      "copy of the client process, or over %d writes ago; this request is not "
+      "applied, and further writes need a new session",
       sequence_number, kMaxWriteDigestCount));
+}
+
+std::optional<LogIndex> SessionTable::FindWriteIndex(uint64_t session_id,
+                                                     uint64_t sequence_number,
+                                                     uint64_t nonce) const {
+  const Write* write =
+      nonce == 0 ? nullptr : FindWrite(session_id, sequence_number, nonce);
+  if (write == nullptr || write->index == 0) return std::nullopt;
+  return write->index;
+}
+
+const SessionTable::Write* SessionTable::FindWrite(uint64_t session_id,
+                                                   uint64_t sequence_number,
+                                                   uint64_t nonce) const {
+  // A retry finds its digest near the end.
+  const auto found = std::ranges::find(
+      writes_.rbegin(), writes_.rend(),
+      ComputeWriteDigest(session_id, sequence_number, nonce), &Write::digest);
+  return found == writes_.rend() ? nullptr : &*found;
 }
 
 absl::StatusOr<bool> SessionTable::IsNumberApplied(
@@ -82,11 +102,13 @@ absl::Status SessionTable::CheckAliasUse(uint64_t session_id,
 void SessionTable::MarkApplied(uint64_t session_id, uint64_t sequence_number,
                                LogIndex index, const proto::StateLimits& limits,
                                uint64_t nonce) {
-  if (nonce != 0) {
-    write_digests_.push_back(
-        ComputeWriteDigest(session_id, sequence_number, nonce));
-    if (write_digests_.size() > kMaxWriteDigestCount)
-      write_digests_.pop_front();
+  if (nonce == 0) {
+    max_undigested_session_id_ =
+        std::max(max_undigested_session_id_, session_id);
+  } else {
+    writes_.push_back(
+        {ComputeWriteDigest(session_id, sequence_number, nonce), index});
+    if (writes_.size() > kMaxWriteDigestCount) writes_.pop_front();
   }
   Session& session = sessions_.at(session_id);
   session.last_used_index = index;
@@ -177,8 +199,11 @@ void SessionTable::SaveSessions(proto::Checkpoint& checkpoint) const {
       state.add_applied_ranges(last);
     }
   }
-  checkpoint.mutable_write_digests()->Add(write_digests_.begin(),
-                                          write_digests_.end());
+  for (const Write& write : writes_) {
+    checkpoint.add_write_digests(write.digest);
+    checkpoint.add_write_indexes(write.index);
+  }
+  checkpoint.set_max_undigested_session_id(max_undigested_session_id_);
   proto::ExpiredSessions& expired = *checkpoint.mutable_expired_sessions();
   expired.set_max_forgotten_id(max_forgotten_id_);
   for (const auto& [session_id, session] : expired_sessions_) {
@@ -204,8 +229,12 @@ SessionTable SessionTable::RestoreSessions(
     }
     table.range_count_ += session.applied_ranges.size();
   }
-  table.write_digests_.assign(checkpoint.write_digests().begin(),
-                              checkpoint.write_digests().end());
+  for (int i = 0; i < checkpoint.write_digests_size(); ++i) {
+    table.writes_.push_back(
+        {checkpoint.write_digests(i), i < checkpoint.write_indexes_size()
+                                          ? checkpoint.write_indexes(i)
+                                          : 0});
+  }
   const proto::ExpiredSessions& expired = checkpoint.expired_sessions();
   for (int i = 0; i + 2 < expired.entries_size(); i += 3) {
     table.expired_sessions_[expired.entries(i)] = {expired.entries(i + 1),
@@ -216,6 +245,11 @@ SessionTable SessionTable::RestoreSessions(
   if (!checkpoint.has_expired_sessions() && !table.sessions_.empty()) {
     table.max_forgotten_id_ = table.sessions_.rbegin()->first;
   }
+  // A session expires only when a later one opens, so the last one is open.
+  table.max_undigested_session_id_ =
+      checkpoint.has_max_undigested_session_id() || table.sessions_.empty()
+          ? checkpoint.max_undigested_session_id()
+          : table.sessions_.rbegin()->first;
   return table;
 }
 

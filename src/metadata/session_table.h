@@ -21,11 +21,17 @@ class SessionTable {
   static constexpr size_t kExpiredPerOpenSession = 4;
 
   // The table recognizes the nonces of this many latest writes, which takes
-  // 2 MiB, and covers 40 s of retries at 6,500 write requests per second.
+  // 4 MiB, and covers 40 s of retries at 6,500 write requests per second.
   static constexpr size_t kMaxWriteDigestCount = size_t{1} << 18;
 
   // Opens the session whose ID is `index`.
   void OpenSession(LogIndex index, const proto::StateLimits& limits);
+
+  // Returns the `nonce` for the calls below: the client's, or else the digest
+  // of the request's content. Returns 0 instead of that digest if a release
+  // before 0.5.0, which recorded none, may have applied the write.
+  uint64_t SelectNonce(uint64_t session_id, uint64_t client_nonce,
+                       uint64_t content_digest) const;
 
   // Returns whether the write was applied. An error means that it cannot be
   // applied now: InvalidArgument if it never was, and Unknown if the table has
@@ -33,6 +39,11 @@ class SessionTable {
   // only if it was applied with `nonce`, and otherwise yields Unknown.
   absl::StatusOr<bool> IsApplied(uint64_t session_id, uint64_t sequence_number,
                                  uint64_t nonce = 0) const;
+
+  // Returns the index at which the write was applied with `nonce`, if known.
+  std::optional<LogIndex> FindWriteIndex(uint64_t session_id,
+                                         uint64_t sequence_number,
+                                         uint64_t nonce) const;
 
   // Requires that IsApplied returns false. Returns AlreadyExists for
   // ALIAS_FORMER, and from then on for ALIAS_CURRENT with that number or a
@@ -65,6 +76,14 @@ class SessionTable {
     uint64_t last_number = 0;
   };
 
+  struct Write {
+    uint64_t digest = 0;
+    LogIndex index = 0;  // 0 if the checkpoint of an earlier release lacked it.
+  };
+
+  // Returns null unless `writes_` has the write.
+  const Write* FindWrite(uint64_t session_id, uint64_t sequence_number,
+                         uint64_t nonce) const;
   absl::StatusOr<bool> IsNumberApplied(uint64_t session_id,
                                        uint64_t sequence_number) const;
   absl::StatusOr<bool> IsAppliedInExpiredSession(
@@ -79,7 +98,9 @@ class SessionTable {
   // These decide only how a write is answered, never whether it is applied.
   std::map<uint64_t, ExpiredSession> expired_sessions_;
   uint64_t max_forgotten_id_ = 0;
-  std::deque<uint64_t> write_digests_;  // Oldest first.
+  std::deque<Write> writes_;  // Oldest first.
+  // No later session has applied a write with the nonce 0.
+  uint64_t max_undigested_session_id_ = 0;
 };
 
 }  // namespace sivf

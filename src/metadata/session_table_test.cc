@@ -55,6 +55,36 @@ TEST_F(SessionTableTest, AnswersOnlyTheAppliedNonceAsARetry) {
   }
 }
 
+TEST_F(SessionTableTest, FindsTheIndexOfAWriteAlsoAfterARestore) {
+  const uint64_t session_id = OpenSession();
+  table_.MarkApplied(session_id, 1, /*index=*/50, limits_, /*nonce=*/70);
+  table_.MarkApplied(session_id, 2, /*index=*/60, limits_, /*nonce=*/80);
+  for (const SessionTable& table : {table_, SaveAndRestore(table_)}) {
+    EXPECT_EQ(table.FindWriteIndex(session_id, 1, 70), 50);
+    EXPECT_EQ(table.FindWriteIndex(session_id, 2, 80), 60);
+    EXPECT_EQ(table.FindWriteIndex(session_id, 2, 70), std::nullopt);
+  }
+}
+
+TEST_F(SessionTableTest, IgnoresContentDigestsInSessionsOfEarlierReleases) {
+  const uint64_t old_id = OpenSession();
+  table_.MarkApplied(old_id, 1, ++index_, limits_);
+  table_.MarkApplied(old_id, 2, ++index_, limits_, /*nonce=*/70);
+  proto::Checkpoint old_checkpoint;
+  table_.SaveSessions(old_checkpoint);
+  old_checkpoint.clear_write_indexes();
+  old_checkpoint.clear_max_undigested_session_id();
+  const SessionTable upgraded = SessionTable::RestoreSessions(old_checkpoint);
+  EXPECT_EQ(upgraded.IsApplied(old_id, 2, 70), absl::StatusOr<bool>(true));
+  EXPECT_EQ(upgraded.FindWriteIndex(old_id, 2, 70), std::nullopt);
+  const uint64_t new_id = OpenSession();
+  for (const SessionTable& table : {table_, SaveAndRestore(table_), upgraded}) {
+    EXPECT_EQ(table.SelectNonce(old_id, 0, /*content_digest=*/5), 0);
+    EXPECT_EQ(table.SelectNonce(old_id, 70, /*content_digest=*/0), 70);
+    EXPECT_EQ(table.SelectNonce(new_id, 0, /*content_digest=*/5), 5);
+  }
+}
+
 TEST_F(SessionTableTest, ReportsAForgottenNonceAsUnknown) {
   const uint64_t session_id = OpenSession();
   for (uint64_t i = 1; i <= SessionTable::kMaxWriteDigestCount + 1; ++i) {

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "cluster/catalog.h"
+#include "coordinator/content_digest.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/request_checks.h"
 
@@ -117,7 +118,12 @@ Task<absl::StatusOr<LogIndex>> Coordinator::ProposeInSession(
   }
   if (command.has_write_rows()) {
     SetWriteIdentity(session->index, identity, *command.mutable_write_rows());
-    co_return co_await collection.Propose(command, deadline);
+    SIVF_CO_ASSIGN_OR_RETURN(const LogIndex index,
+                             co_await collection.Propose(command, deadline));
+    co_return collection.GetEffectiveWriteIndex(index);
+  }
+  if (identity.nonce == 0) {
+    command.set_content_digest(ComputeContentDigest(command));
   }
   command.set_session_id(session->index);
   command.set_sequence_number(identity.sequence_number);
