@@ -48,7 +48,7 @@ entry by 1 s, during which a lagging node asks for a read index.
 ## Expiry
 
 The monitor's threshold of twice the reserve does not suffice: a segment of 2 GiB can be refused while more than that is free. So a refused file
-evicts too. Expiry uses the wall clock, since operators read the date; a clock that jumps ahead by a week ends it early.
+evicts too. Expiry first used the wall clock, since operators read the date, and now [counts uptime](bug-clock-jump-expires-quarantine.md).
 
 ## Costs
 

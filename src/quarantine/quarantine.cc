@@ -17,6 +17,7 @@ namespace {
 constexpr absl::Duration kRetentionPeriod = absl::Hours(7 * 24);
 
 constexpr const char* kDirectoryName = "quarantine";
+constexpr const char* kAgesName = "quarantine_ages";
 
 // The name of an entry's record is its state, so each change is one rename.
 constexpr const char* kCompleteName = "record";
@@ -174,13 +175,33 @@ absl::Status Quarantine::RemoveEntry(const std::string& name) const {
   return RemoveDirectories(name);
 }
 
-absl::Status Quarantine::RemoveExpiringEntries(absl::Time now,
-                                               bool is_disk_full) const {
+absl::Status Quarantine::AdvanceAges(absl::Duration elapsed) const {
   SIVF_ASSIGN_OR_RETURN(const auto entries, ListEntries());
+  const proto::QuarantineAges previous = ReadAges();
+  proto::QuarantineAges ages;
   for (const QuarantineEntry& entry : entries) {
-    const std::optional<absl::Time> expiry_time = entry.GetExpiryTime();
-    if (!expiry_time.has_value()) continue;
-    const bool has_expired = now >= *expiry_time;
+    if (!IsExpiring(entry.record.cause())) continue;
+    const auto age = previous.ages_s().find(entry.name);
+    (*ages.mutable_ages_s())[entry.name] =
+        age == previous.ages_s().end()
+            ? 0
+            : age->second + absl::ToInt64Seconds(elapsed);
+  }
+  if (ages.ages_s().empty() && previous.ages_s().empty()) {
+    return absl::OkStatus();
+  }
+  return WriteRecordFile(file_system_, data_directory_ / kAgesName, ages);
+}
+
+absl::Status Quarantine::RemoveExpiringEntries(bool is_disk_full) const {
+  SIVF_ASSIGN_OR_RETURN(const auto entries, ListEntries());
+  if (entries.empty()) return absl::OkStatus();
+  const proto::QuarantineAges ages = ReadAges();
+  for (const QuarantineEntry& entry : entries) {
+    if (!IsExpiring(entry.record.cause())) continue;
+    const auto age = ages.ages_s().find(entry.name);
+    const bool has_expired = age != ages.ages_s().end() &&
+                             absl::Seconds(age->second) >= kRetentionPeriod;
     if (!has_expired && !is_disk_full && !IsSpaceScarce(entry)) continue;
     SIVF_RETURN_IF_ERROR(RemoveEntry(entry.name));
     LogWarning("collection '%s': removed quarantine entry %s (%s), because %s",
@@ -204,6 +225,14 @@ absl::Status Quarantine::RemoveIncompleteEntries() const {
     }
   }
   return absl::OkStatus();
+}
+
+proto::QuarantineAges Quarantine::ReadAges() const {
+  proto::QuarantineAges ages;
+  if (!ReadRecordFile(file_system_, data_directory_ / kAgesName, ages).ok()) {
+    ages.Clear();
+  }
+  return ages;
 }
 
 absl::StatusOr<std::vector<std::string>> Quarantine::ListNames() const {

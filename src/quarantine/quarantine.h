@@ -16,7 +16,8 @@
 namespace sivf {
 
 struct QuarantineEntry {
-  // Returns nullopt if only an operator removes the entry.
+  // Returns when the entry expires if its node keeps running, or nullopt if
+  // only an operator removes it.
   std::optional<absl::Time> GetExpiryTime() const;
 
   // Returns a name such as "missed_drop".
@@ -68,9 +69,14 @@ class Quarantine {
 
   absl::Status RemoveEntry(const std::string& name) const;
 
-  // Removes the entries that have expired at `now`. While a disk is nearly
-  // full, or with `is_disk_full`, also those that expire later. Logs each.
-  absl::Status RemoveExpiringEntries(absl::Time now, bool is_disk_full) const;
+  // Adds `elapsed`, the monotonic time since the previous call, to the stored
+  // age of each expiring entry that existed then. The wall clock can jump, so
+  // only these ages let an entry expire. Calls must not overlap each other.
+  absl::Status AdvanceAges(absl::Duration elapsed) const;
+
+  // Removes the entries that have expired. While a disk is nearly full, or with
+  // `is_disk_full`, also those that expire later. Logs each.
+  absl::Status RemoveExpiringEntries(bool is_disk_full) const;
 
   // Removes what interrupted calls have left. A concurrent SetAside may fail.
   absl::Status RemoveIncompleteEntries() const;
@@ -82,6 +88,8 @@ class Quarantine {
     bool is_log = false;
   };
 
+  // Returns no ages if their file is missing or corrupt.
+  proto::QuarantineAges ReadAges() const;
   absl::StatusOr<std::vector<std::string>> ListNames() const;
   absl::Status AddLinks(const Path& directory, bool is_log,
                         std::vector<Link>& links) const;

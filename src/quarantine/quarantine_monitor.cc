@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kPollInterval = 2s;
 
+// A restart loses up to this much of each entry's age.
+constexpr Duration kAgingInterval = 10min;
+
 }  // namespace
 
 Task<absl::Status> SetFilesAside(const NodeContext& node,
@@ -29,14 +32,20 @@ Task<> QuarantineMonitor::Run() {
   const Quarantine quarantine(node_.file_system, node_.data_directory);
   // Of the last poll. An error may leave an incomplete entry, as a crash does.
   std::optional<absl::Status> previous_status;
+  MonotonicTime aging_time = node_.loop.GetTime();
   while (true) {
+    const Duration elapsed = node_.loop.GetTime() - aging_time;
+    const bool is_aging_due = elapsed >= kAgingInterval;
+    if (is_aging_due) aging_time += elapsed;
     absl::Status status;
     auto entries = co_await RunOn(node_.loop, node_.disk_executor, [&] {
       if (previous_status != absl::OkStatus()) {
         status = quarantine.RemoveIncompleteEntries();
       }
-      status.Update(quarantine.RemoveExpiringEntries(absl::Now(),
-                                                     /*is_disk_full=*/false));
+      if (is_aging_due) {
+        status.Update(quarantine.AdvanceAges(absl::FromChrono(elapsed)));
+      }
+      status.Update(quarantine.RemoveExpiringEntries(/*is_disk_full=*/false));
       return quarantine.ListEntries();
     });
     status.Update(entries.status());

@@ -204,15 +204,35 @@ TEST(QuarantineTest, OnlyAMissedDropExpiresAfterSevenDays) {
     ASSERT_OK(node.quarantine.SetAside(node.MakeRequest(cause)));
   }
   const auto remove_after = [&](int hour_count) {
-    return node.quarantine.RemoveExpiringEntries(
-        absl::Now() + absl::Hours(hour_count), /*is_disk_full=*/false);
+    EXPECT_OK(node.quarantine.AdvanceAges(absl::Hours(hour_count)));
+    return node.quarantine.RemoveExpiringEntries(/*is_disk_full=*/false);
   };
+  // The entries did not exist at the start of this interval.
+  ASSERT_OK(remove_after(1000 * 24));
   ASSERT_OK(remove_after((7 * 24) - 1));
   EXPECT_THAT(node.ReadEntries(), SizeIs(2));
+  ASSERT_OK(remove_after(1));
+  EXPECT_THAT(node.ReadEntries(), SizeIs(1));
   ASSERT_OK(remove_after(1000 * 24));
   ASSERT_THAT(node.ReadEntries(), ElementsAre(node.contents));
   EXPECT_EQ(node.quarantine.ListEntries()->front().GetCauseName(),
             "diverged_history");
+}
+
+TEST(QuarantineTest, EntryOutlastsAJumpOfTheWallClock) {
+  TestDirectory node;
+  ASSERT_OK(node.MoveFiles(node.disk, proto::QuarantineRecord::MISSED_DROP));
+  QuarantineEntry entry = node.quarantine.ListEntries()->front();
+  // The node has started with its clock at the epoch.
+  entry.record.set_creation_time_s(1);
+  ASSERT_OK(WriteRecordFile(
+      node.disk, node.quarantine.GetFileDirectory(entry.name) / "record",
+      entry.record));
+  for (int i = 0; i < 2; ++i) {
+    ASSERT_OK(node.quarantine.AdvanceAges(absl::Hours(1)));
+    ASSERT_OK(node.quarantine.RemoveExpiringEntries(/*is_disk_full=*/false));
+  }
+  EXPECT_THAT(node.ReadEntries(), ElementsAre(node.contents));
 }
 
 TEST(QuarantineTest, NearlyFullDiskEvictsOnlyAMissedDrop) {
@@ -222,8 +242,7 @@ TEST(QuarantineTest, NearlyFullDiskEvictsOnlyAMissedDrop) {
     ASSERT_OK(node.MoveFiles(node.disk, cause));
     const auto count_entries_at = [&](uint64_t capacity_bytes) {
       node.disk.SetCapacity(capacity_bytes);
-      EXPECT_OK(node.quarantine.RemoveExpiringEntries(absl::Now(),
-                                                      /*is_disk_full=*/false));
+      EXPECT_OK(node.quarantine.RemoveExpiringEntries(/*is_disk_full=*/false));
       return node.ReadEntries().size();
     };
     EXPECT_EQ(count_entries_at(1000), 1);
@@ -242,8 +261,7 @@ TEST(QuarantineTest, KeepsAnEntryWhoseRecordIsCorruptOrLost) {
     ASSERT_OK(is_lost ? node.disk.RemovePath(path)
                       : node.disk.CorruptByte(path, 20));
     ASSERT_OK(node.quarantine.RemoveIncompleteEntries());
-    ASSERT_OK(node.quarantine.RemoveExpiringEntries(absl::InfiniteFuture(),
-                                                    /*is_disk_full=*/true));
+    ASSERT_OK(node.quarantine.RemoveExpiringEntries(/*is_disk_full=*/true));
     ASSERT_THAT(node.ReadEntries(), ElementsAre(node.contents));
     EXPECT_EQ(node.quarantine.ListEntries()->front().GetCauseName(), "unknown");
   }

@@ -97,7 +97,7 @@ Task<absl::Status> FileStore::WriteFile(FileKey key, DiskPriority priority,
     // disk. The caller repeats the write.
     co_await RunOnDisk([this] {
       Quarantine(node_.file_system, node_.data_directory)
-          .RemoveExpiringEntries(absl::Now(), /*is_disk_full=*/true)
+          .RemoveExpiringEntries(/*is_disk_full=*/true)
           .IgnoreError();
     });
   }
