@@ -14,6 +14,6 @@ Replacing a damaged member at once would stop a running etcd if two noticed toge
 
 **Cost.** The scans, and one status call for each. A hung member is excluded only after over 10 s.
 
-**What remains.** The scan reads through the page cache, so it misses damage of the medium under cached pages, and it does not read etcd's snapshot files. `sivf up` still recreates a local etcd whose logs are unreadable; the nodes then restore the catalog.
+**What remains.** The scan reads through the page cache, so it misses damage of the medium under cached pages, and it does not read etcd's snapshot files. `sivf up` had [the first bug too](bug-up-erases-unreadable-etcd-logs.md).
 
 **Tests.** In `tests/test_etcd_members.py`: `test_unreadable_logs_are_not_replaced_by_a_new_cluster`, `test_member_that_neither_serves_nor_exits_is_excluded` and `test_members_whose_logs_are_damaged_while_they_serve_are_rebuilt_in_turn`.

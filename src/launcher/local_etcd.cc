@@ -158,8 +158,26 @@ class EtcdStarter {
     return true;
   }
 
+  // An unreadable log may be intact, and the only one with the latest writes.
+  absl::Status SetUnreadableLogsAside() const {
+    for (const size_t index : ListStoppedMembers()) {
+      const Path directory = table_.GetDataDirectory(kEtcd, index);
+      if (!IsEtcdLogUnreadable(GetPosixFileSystem(), directory)) continue;
+      if (!options_.accepts_data_loss) {
+        return absl::FailedPreconditionError(absl::StrFormat(
+            "etcd has no quorum, and its log in %s cannot be read; repair the "
+            "permissions or the disk, or pass --accept-etcd-data-loss to "
+            "continue without that log",
+            directory.string()));
+      }
+      SIVF_RETURN_IF_ERROR(SetEtcdDataAside(directory));
+    }
+    return absl::OkStatus();
+  }
+
   // Starts a new cluster, with the data of the member in `survivors` if any.
   absl::Status RecreateCluster(const EtcdMemberIndexes& survivors) {
+    SIVF_RETURN_IF_ERROR(SetUnreadableLogsAside());
     const bool is_bootstrapped = table_.GetCluster().is_etcd_bootstrapped();
     if (is_bootstrapped && !options_.accepts_data_loss) {
       return absl::FailedPreconditionError(

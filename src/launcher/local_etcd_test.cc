@@ -78,6 +78,28 @@ TEST_F(LocalEtcdTest, NeedsConsentAfterTwoMembersLoseTheirData) {
   ExpectAllMembersRunWithKey("a");
 }
 
+TEST_F(LocalEtcdTest, NeedsConsentToReplaceUnreadableLogsAndKeepsThem) {
+  CreateKey("a");
+  KillAllMembers();
+  // As after a loss of cluster.json.
+  table_->GetCluster().set_is_etcd_bootstrapped(false);
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    // Opening a link to itself fails, also for root.
+    const Path path = GetMemberDirectory(index) /
+                      "member/wal/0000000000000000-0000000000000000.wal";
+    std::filesystem::remove(path);
+    std::filesystem::create_symlink(path.filename(), path);
+  }
+  ASSERT_THAT(StartEtcd(),
+              IsError(StatusCode::kFailedPrecondition, "cannot be read"));
+  ASSERT_OK(StartEtcd(60s, /*accepts_data_loss=*/true));
+  for (size_t index = 0; index < kEtcdMemberCount; ++index) {
+    EXPECT_THAT(
+        GetPosixFileSystem().ListDirectory(GetMemberDirectory(index)).value(),
+        testing::Contains(testing::StartsWith("abandoned-member-")));
+  }
+}
+
 // The parameters are whether member 0 is frozen instead of having a wrong
 // value, and whether member 1 lags, so that only the other two start at first.
 class FlippedBitTest
