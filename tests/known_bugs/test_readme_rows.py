@@ -35,7 +35,7 @@ CPP_TESTS = {
     ),
     "An empty etcd can accept another cluster's collections": (
         "src/node/catalog_recovery_test.cc",
-        "ForeignDirectoryBesideEmptyOnesAddsNoCollection",
+        "TwoForeignDirectoriesAddNoCollectionToANewCluster",
     ),
     "A write in transit to etcd can recreate a dropped collection": (
         "src/cluster/cluster_directory_test.cc",
