@@ -269,6 +269,8 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [dates-in-large-upserts](bug-dates-in-large-upserts.md),
 [filter-table-operand](bug-filter-table-operand.md),
 [memory-snapshot-drops-writes](bug-memory-snapshot-drops-writes.md),
+[write-without-nonce-is-dropped](bug-write-without-nonce-is-dropped.md),
+[retry-reports-later-version](bug-retry-reports-later-version.md),
 [python-cleartext-api-key](bug-python-cleartext-api-key.md),
 [python-columns-change-values](bug-python-columns-change-values.md),
 [python-decimal-fraction](bug-python-decimal-fraction.md),
@@ -428,6 +430,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [overlapping-recoveries-supersede-each-other](bug-overlapping-recoveries-supersede-each-other.md),
 [recovery-discards-moved-segment](bug-recovery-discards-moved-segment.md),
 [recovery-discards-replaced-segment](bug-recovery-discards-replaced-segment.md),
+[clock-jump-expires-quarantine](bug-clock-jump-expires-quarantine.md),
 [retried-recover-hides-discarded-data](bug-retried-recover-hides-discarded-data.md),
 [returning-nodes-drop-recovered-collection](bug-returning-nodes-drop-recovered-collection.md),
 [returning-nodes-undo-forced-recovery](bug-returning-nodes-undo-forced-recovery.md),
@@ -449,6 +452,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [etcd-checks-block-joins](bug-etcd-checks-block-joins.md),
 [etcd-disk-faults-are-not-noticed](bug-etcd-disk-faults-are-not-noticed.md),
 [etcd-grows-and-revokes-leases](bug-etcd-grows-and-revokes-leases.md),
+[up-erases-unreadable-etcd-logs](bug-up-erases-unreadable-etcd-logs.md),
 [etcd-outage-opens-many-connections](bug-etcd-outage-opens-many-connections.md),
 [etcd-restart-and-lost-disk](bug-etcd-restart-and-lost-disk.md),
 [etcd-rollback-reverts-drain-state](bug-etcd-rollback-reverts-drain-state.md),

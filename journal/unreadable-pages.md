@@ -24,5 +24,6 @@ the check itself.
 
 Bytes that change in place between verification and use raise no signal, and are not detected. That includes the rest
 of the last page of a truncated file. The window is the time to compute one distance or copy one row.
+Each reader has since been changed to [verify the copy that it uses](bug-row-changes-after-verification.md), which closes that window for merges too.
 
 A disk error was not injected. The kernel reports it with the same signal and code as a truncation.
