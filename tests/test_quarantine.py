@@ -1,6 +1,7 @@
 """The files that a node sets aside, and `sivf quarantine`."""
 
 import contextlib
+import itertools
 import json
 import shutil
 from collections.abc import Iterable
@@ -17,6 +18,7 @@ from support.disks import mount_tmpfs
 from support.voters import wait_until_all_nodes_vote
 from support.waiting import wait_until
 from support.workload import DIMENSION, get_fingerprints
+from test_backup import suspend_command
 
 RECOVERY_COMMAND = ["node", "recover", "--accept-data-loss", "--nodes-are-stopped"]
 
@@ -350,6 +352,13 @@ def test_directories_of_a_clone_keep_their_rows(start_cluster, tmp_path):
     assert all(worker_rows[row_id] == row for row_id, row in get_row_bits(mirror.rows).items())
 
 
+def get_stored_entry(cluster: Cluster, node_id: str) -> Json:
+    directory = cluster.get_data_directory(node_id)
+    listing = run_sivf("quarantine", "list", "--data-dir", directory, "--json").stdout
+    (entry,) = json.loads(listing)[str(directory)]["stored_collections"]
+    return entry
+
+
 def test_directory_that_no_node_has_reviewed_is_listed_and_exported(start_cluster, tmp_path):
     cluster = start_cluster()
     mirror = create_mirror(cluster, replication_factor=3)
@@ -359,8 +368,7 @@ def test_directory_that_no_node_has_reviewed_is_listed_and_exported(start_cluste
     cluster.kill("n0", "n1")
     directory = cluster.get_data_directory("n0")
 
-    listing = run_sivf("quarantine", "list", "--data-dir", directory, "--json").stdout
-    (entry,) = json.loads(listing)[str(directory)]["stored_collections"]
+    entry = get_stored_entry(cluster, "n0")
     result = export_entry(cluster, ["n0"], entry, tmp_path / "export")
 
     assert entry["collection"] == "items"
@@ -369,6 +377,43 @@ def test_directory_that_no_node_has_reviewed_is_listed_and_exported(start_cluste
     assert read_backup_rows(tmp_path / "export") == get_row_bits(mirror.rows)
     deletion = run_sivf("quarantine", "delete", "--data-dir", directory, entry["name"], check=False)
     assert deletion.returncode == 1
+
+
+def test_export_uses_the_most_recent_log_of_its_directories(start_cluster, tmp_path):
+    cluster = start_cluster()
+    mirror = create_mirror(cluster, replication_factor=3)
+    cluster.kill("n2")
+    mirror.delete([5])
+    mirror.upsert(*generate_rows([5000], seed=4))
+    cluster.kill("n0", "n1")
+    # Like a worker's, this directory has no log.
+    shutil.rmtree(cluster.get_data_directory("n1") / "logs")
+    entry = get_stored_entry(cluster, "n0")
+
+    for node_ids in itertools.permutations(cluster.node_ids):
+        directory = tmp_path / "-".join(node_ids)
+        # The kill may have left n2 with a partly written record.
+        result = export_entry(cluster, node_ids, entry, directory, "--allow-partial")
+        assert result.returncode == 0, result.stderr
+        assert read_backup_rows(directory) == get_row_bits(mirror.rows)
+
+
+def test_export_of_an_unfinished_restore_is_partial(start_cluster, collection, tmp_path):
+    collection.create(1)
+    collection.upsert([1], [[1]])
+    source = ["--endpoint", collection.client.endpoint, "--collection", collection.name]
+    run_sivf("backup", *source, tmp_path / "backup")
+    cluster = start_cluster()
+    target = cluster.get_collection("items")
+    with suspend_command(target, "/parts/0", "restore", tmp_path / "backup") as process:
+        process.kill()
+    cluster.kill(*cluster.node_ids)
+
+    entry = get_stored_entry(cluster, "n0")
+    refusal = export_entry(cluster, cluster.node_ids, entry, tmp_path / "export")
+
+    assert refusal.returncode == 1
+    assert "the rows of an unfinished restore" in refusal.stderr
 
 
 def test_unknown_entry_or_directory_is_refused(shared_cluster, tmp_path):

@@ -115,6 +115,10 @@ class Exporter {
     SIVF_RETURN_IF_ERROR(FindEntry());
     SIVF_RETURN_IF_ERROR(FindRelatedFiles());
     SIVF_ASSIGN_OR_RETURN(const Snapshot snapshot, ReplayLog());
+    if (snapshot.manifest->is_restoring()) {
+      missing_.emplace_back(
+          "the rows of an unfinished restore, and their updates and deletes");
+    }
     SIVF_ASSIGN_OR_RETURN(
         const std::unique_ptr<BackupWriter> writer,
         BackupWriter::Create(file_system_, settings_.output_directory));
@@ -150,22 +154,23 @@ class Exporter {
       const Quarantine quarantine(file_system_, data_directory);
       for (const QuarantineEntry& entry : quarantine.ListStoredCollections()) {
         if (entry.name != settings_.entry_name) continue;
-        record_ = entry.record;
-        log_directory_ =
-            GetLogDirectory(data_directory, record_.collection_id());
-        directories_ = {
-            GetFileDirectory(data_directory, record_.collection_id())};
-        return absl::OkStatus();
+        // Each node's own files of the collection have this name.
+        const CollectionId id = entry.record.collection_id();
+        if (directories_.empty()) {
+          record_ = entry.record;
+          directories_ = {GetFileDirectory(data_directory, id)};
+        }
+        log_directories_.push_back(GetLogDirectory(data_directory, id));
       }
       const auto entry = quarantine.GetEntry(settings_.entry_name);
       status.Update(entry.status());
       if (!entry.ok()) continue;
       record_ = entry->record;
-      log_directory_ = quarantine.GetLogDirectory(entry->name);
+      log_directories_ = {quarantine.GetLogDirectory(entry->name)};
       directories_ = {quarantine.GetFileDirectory(entry->name)};
-      return absl::OkStatus();
+      break;
     }
-    return status;
+    return directories_.empty() ? status : absl::OkStatus();
   }
 
   // The name of a file is unique, so any directory may supply it.
@@ -200,22 +205,78 @@ class Exporter {
   }
 
   // Returns whether a file of the log is missing, or shorter than it was.
-  bool IsLogTruncated() const {
+  bool IsLogTruncated(const Path& log_directory) const {
     return std::ranges::any_of(
         record_.log_byte_counts(), [&](const auto& file) {
           const auto version =
-              file_system_.GetFileVersion(log_directory_ / file.first);
+              file_system_.GetFileVersion(log_directory / file.first);
           return !version.ok() || version->byte_count < file.second;
         });
   }
 
+  // Returns why `stored` may lack entries that it once had, or nullopt.
+  std::optional<std::string> DescribeLogDamage(
+      const Path& directory, const replication::StoredLog& stored) const {
+    if (!stored.state.is_complete()) {
+      return "was corrupt or still being recovered";
+    }
+    if (stored.has_invalid_end || IsLogTruncated(directory)) {
+      return "is truncated, or ends in a corrupt or partly written record";
+    }
+    return std::nullopt;
+  }
+
+  // Returns the most recent log of the earliest history. A later history has
+  // replaced that one, and is not what was given up.
+  absl::StatusOr<replication::StoredLog> LoadMostRecentLog() {
+    replication::StoredLog selected{.log = replication::EntryLog({}, {})};
+    std::vector<std::string> causes;  // Of missing writes in its history.
+    for (const Path& directory : log_directories_) {
+      absl::StatusOr<replication::StoredLog> stored =
+          replication::LogFiles(file_system_, directory,
+                                record_.collection_id(), /*file_bytes=*/0)
+              .Load({}, /*is_read_only=*/true);
+      if (!stored.ok()) {
+        if (log_directories_.size() == 1) return stored;
+        missing_.push_back(absl::StrFormat("the writes that only %s has (%s)",
+                                           directory.string(),
+                                           GetMessage(stored.status())));
+        continue;
+      }
+      const replication::Position last = stored->log.GetLast();
+      const replication::Position selected_last = selected.log.GetLast();
+      const uint64_t history = GetHistoryNumber(last.index);
+      const uint64_t selected_history =
+          selected_last.index == 0 ? UINT64_MAX
+                                   : GetHistoryNumber(selected_last.index);
+      if (last.index == 0 || history > selected_history) continue;
+      if (history < selected_history) causes.clear();
+      // A damaged log may have been the most recent one.
+      if (const auto damage = DescribeLogDamage(directory, *stored)) {
+        causes.push_back(
+            absl::StrFormat("the log %s (%s)", *damage, directory.string()));
+      }
+      if (history < selected_history || last > selected_last) {
+        selected = *std::move(stored);
+      }
+    }
+    if (selected.log.GetLastIndex() == 0) {
+      missing_.emplace_back(
+          "the log, so deleted rows may reappear, a row may have an earlier "
+          "version, and only the segments of this entry are included");
+    }
+    for (const std::string& cause : causes) {
+      missing_.push_back(
+          absl::StrFormat("any writes after snapshot_version %d, because %s",
+                          selected.log.GetLastIndex(), cause));
+    }
+    return selected;
+  }
+
   // Returns a snapshot at index 0 if the entry has no log entries.
   absl::StatusOr<Snapshot> ReplayLog() {
-    SIVF_ASSIGN_OR_RETURN(
-        const replication::StoredLog stored,
-        replication::LogFiles(file_system_, log_directory_,
-                              record_.collection_id(), /*file_bytes=*/0)
-            .Load({}, /*is_read_only=*/true));
+    SIVF_ASSIGN_OR_RETURN(const replication::StoredLog stored,
+                          LoadMostRecentLog());
     const replication::EntryLog& log = stored.log;
     std::unique_ptr<CollectionState> state;
     if (stored.checkpoint) {
@@ -239,22 +300,6 @@ class Exporter {
       // The nodes have rejected the same commands.
       state->ApplyCommand(index, command.value_or(proto::Command()))
           .IgnoreError();
-    }
-    if (log.GetLastIndex() == 0) {
-      missing_.emplace_back(
-          "the log, so deleted rows may reappear, a row may have an earlier "
-          "version, and only the segments of "
-          "this entry are included");
-    } else if (!stored.state.is_complete()) {
-      missing_.push_back(
-          absl::StrFormat("any writes after snapshot_version %d, because the "
-                          "log was corrupt or still being recovered",
-                          log.GetLastIndex()));
-    } else if (stored.has_invalid_end || IsLogTruncated()) {
-      missing_.push_back(absl::StrFormat(
-          "any writes after snapshot_version %d, because the "
-          "log is truncated, or ends in a corrupt or partly written record",
-          log.GetLastIndex()));
     }
     return state->GetSnapshot();
   }
@@ -414,7 +459,7 @@ class Exporter {
   FileSystem& file_system_;
   const ExportSettings& settings_;
   proto::QuarantineRecord record_;
-  Path log_directory_;
+  std::vector<Path> log_directories_;
   std::vector<Path> directories_;  // Of files; the first is the entry's.
   std::vector<std::string> missing_;
 };

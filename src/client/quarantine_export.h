@@ -25,7 +25,8 @@ struct ExportSummary {
 };
 
 // Writes the collection as of the last entry in the log of the entry, committed
-// or not. Without a log, writes the newest row of each ID in its segments.
+// or not. If several directories have the entry, uses the most recent log.
+// Without a log, writes the newest row of each ID in its segments.
 // Changes no data directory. Unless `allows_partial`, returns DataLoss, naming
 // all that is missing, and leaves no file.
 absl::StatusOr<ExportSummary> ExportQuarantineEntry(
