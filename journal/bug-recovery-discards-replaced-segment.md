@@ -12,6 +12,6 @@
 
 A model-run test of this fix found another remainder. If all holders of a new segment are lost, it is discarded, although the stale replica has some of its rows in older files; those go to its quarantine.
 Of 12,000 rows, 8,932 remained, against 6,000 in release 0.4.0, which however kept all of that replica's. No single state has both sets, and adding the older rows would revive deleted ones.
-`RecoveryKeepsTheRowsThatOnlyAStaleReplicaHolds` is expected to fail. Naming such nodes in the command's report is untried.
+`RecoveryKeepsTheRowsThatOnlyAStaleReplicaHolds` is expected to fail. [The stale replica's log](bug-recovery-deletes-stale-log.md) is kept too, and that entry has the full argument.
 
 **Tests.** `RecoveryKeepsRowsWhoseFilesTheLostEntriesHadReplaced` and `tests/test_spare_checkpoints.py`.

@@ -60,6 +60,6 @@ evicts too. Expiry first used the wall clock, since operators read the date, and
 
 ## What remains
 
-- A worker's record lags its files by up to a second. If a clone differs only by files of that last second, a worker without a log replica collects them.
+- A worker's record lagged its files by up to a second, which [was fixed later](bug-history-record-lags-files.md).
 - The tail of a lost history is in its replicas' logs only.
 - Two directories of a clone still drop the collection. The export brings it back.

@@ -220,9 +220,12 @@ bool LogStorage::HasUnreviewedRecovery() const {
 
 Task<absl::Status> LogStorage::ReviewRecovery() {
   const Configuration configuration = context_.replica.GetConfiguration();
-  if (last_stored_index_ > 0 &&
+  const bool has_lost_entries =
       !HasKeptEntries(configuration, last_stored_index_) &&
-      !HasLedRecovery(configuration, context_.incarnation_id)) {
+      !HasLedRecovery(configuration, context_.incarnation_id);
+  // The later entries may have moved its rows into segments that are lost.
+  const bool is_stale = HasKeptEntries(configuration, last_stored_index_ + 1);
+  if (last_stored_index_ > 0 && (has_lost_entries || is_stale)) {
     // The entry shares the files, so the new history must not extend them.
     files_.SealFile();
     const SetAsideRequest request{
@@ -235,16 +238,24 @@ Task<absl::Status> LogStorage::ReviewRecovery() {
   co_return absl::OkStatus();
 }
 
-bool LogStorage::HasUnsyncedEntries() const {
+bool LogStorage::MayExtendFiles() const {
   const Replica& replica = context_.replica;
   return replica.IsStoring() &&
+         (replica.IsLeader() || !context_.last_leader_node_id.empty() ||
+          GetExcludedNodeId(replica.GetConfiguration()) !=
+              context_.node.node_id);
+}
+
+bool LogStorage::HasUnsyncedEntries() const {
+  const Replica& replica = context_.replica;
+  return MayExtendFiles() &&
          replica.GetSyncedIndex() >= replica.GetLog().GetBase().index &&
          replica.GetSyncedIndex() < replica.GetLog().GetLastIndex();
 }
 
 bool LogStorage::IsCheckpointDue() const {
   const Replica& replica = context_.replica;
-  if (is_checkpoint_in_use_ || has_obsolete_entries_ || !replica.IsStoring() ||
+  if (is_checkpoint_in_use_ || has_obsolete_entries_ || !MayExtendFiles() ||
       HasUnreviewedRecovery()) {
     return false;
   }
@@ -294,7 +305,7 @@ Task<absl::Status> LogStorage::WriteRecord() {
   const EntryLog& log = replica.GetLog();
   // Without a checkpoint, the files cannot continue at the log's base.
   EntryRange range;
-  if (replica.IsStoring() && replica.GetSyncedIndex() >= log.GetBase().index) {
+  if (MayExtendFiles() && replica.GetSyncedIndex() >= log.GetBase().index) {
     range = log.GetRange(replica.GetSyncedIndex(), log.GetLastIndex(),
                          kBatchesPerRecord * context_.options.batch_bytes);
   }

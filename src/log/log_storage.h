@@ -46,6 +46,10 @@ class LogStorage {
   // compared with the files. No file may change meanwhile.
   bool HasUnreviewedRecovery() const;
   Task<absl::Status> ReviewRecovery();
+  // An excluded replica, which counts in no quorum, keeps its files as they are
+  // until a leader has addressed this process. If a forced recovery comes
+  // first, they may have the only copy of some rows.
+  bool MayExtendFiles() const;
   bool HasUnsyncedEntries() const;
   bool IsCheckpointDue() const;
   bool ShouldReclaimSpace() const;

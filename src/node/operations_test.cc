@@ -6,9 +6,13 @@
 
 #include "base/logging.h"
 #include "cluster/cluster_keys.h"
+#include "cluster/record_file.h"
+#include "log/log_files.h"
 #include "metadata/manifest.h"
 #include "metadata/task_methods.h"
 #include "node/maintained_collection.h"
+#include "quarantine/data_layout.h"
+#include "quarantine/quarantine.h"
 
 namespace sivf {
 namespace {
@@ -232,24 +236,71 @@ TEST_P(OperationsTest, RecoveryKeepsRowsWhoseFilesTheLostEntriesHadReplaced) {
   }
 }
 
-TEST_P(OperationsTest, RecoveryKeepsTheRowsThatOnlyAStaleReplicaHolds) {
-  const auto set_replication_factor = [&](uint32_t factor) {
+// Node 2 is a log replica, and misses the replacement of every segment. Of the
+// other nodes, only node 4 remains.
+class StaleReplicaTest : public OperationsTest {
+ protected:
+  void LoseCurrentReplicas(bool restarts_worker) {
+    collection_.SetClientIndex(4);
+    SetReplicationFactor(kNodeCount);
+    ASSERT_OK(collection_.Compact(/*is_full=*/true));
+    collection_.UpsertRows(kRowCount, 10);
+    nodes_.RunFor(100ms);
+    stale_index_ = collection_.GetCollection().GetLatestSnapshot().index;
+    nodes_.CrashNode(2);
+    nodes_.RunFor(5s);
+    SetReplicationFactor(2);
+    replacement_index_ = collection_.GetCollection().GetLatestSnapshot().index;
+    collection_.DeleteRows(0, 100);
+    ASSERT_OK(collection_.Compact(/*is_full=*/true));
+    nodes_.RunFor(30s);
+    for (const size_t node : {0, 1, 3}) nodes_.CrashNode(node);
+    if (restarts_worker) nodes_.RestartNode(4);
+    nodes_.StartNode(2);
+    nodes_.RunFor(10s);
+  }
+
+  void SetReplicationFactor(uint32_t factor) {
     EXPECT_OK(collection_.Call(&Service::UpdateCollection, kName,
                                SettingsUpdate{.replication_factor = factor}));
-  };
-  collection_.SetClientIndex(4);
-  set_replication_factor(kNodeCount);
-  ASSERT_OK(collection_.Compact(/*is_full=*/true));
-  // Node 2 has every row, and misses the replacement of every segment.
-  nodes_.CrashNode(2);
-  nodes_.RunFor(5s);
-  set_replication_factor(2);
-  collection_.DeleteRows(0, 100);
-  ASSERT_OK(collection_.Compact(/*is_full=*/true));
-  nodes_.RunFor(30s);
-  for (const size_t node : {0, 1, 3, 4}) nodes_.CrashNode(node);
-  for (const size_t node : {2, 4}) nodes_.StartNode(node);
-  nodes_.RunFor(10s);
+  }
+
+  void ExpectRecoveryToSetTheStaleLogAside() {
+    ASSERT_OK(Recover(4).error);
+    nodes_.RunFor(10s);
+    FileSystem& disk = nodes_.GetFileSystem(2);
+    const Quarantine quarantine(disk, "/data");
+    ASSERT_OK_AND_ASSIGN(const auto entries, quarantine.ListEntries());
+    ASSERT_EQ(entries.size(), 1);
+    ASSERT_OK_AND_ASSIGN(
+        const replication::StoredLog stored,
+        replication::LogFiles(disk, quarantine.GetLogDirectory(entries[0].name),
+                              entries[0].record.collection_id(),
+                              /*file_bytes=*/0)
+            .Load({}, /*is_read_only=*/true));
+    EXPECT_GE(stored.log.GetLastIndex(), stale_index_);
+    EXPECT_LT(stored.log.GetLastIndex(), replacement_index_);
+  }
+
+  LogIndex stale_index_ = 0;
+  LogIndex replacement_index_ = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, StaleReplicaTest,
+                         testing::Range<uint64_t>(1, 3));
+
+TEST_P(StaleReplicaTest, RecoveryFromASpareCheckpointSetsTheLogAside) {
+  LoseCurrentReplicas(/*restarts_worker=*/true);
+  ExpectRecoveryToSetTheStaleLogAside();
+}
+
+TEST_P(StaleReplicaTest, RecoveryFromARunningWorkerSetsTheLogAside) {
+  LoseCurrentReplicas(/*restarts_worker=*/false);
+  ExpectRecoveryToSetTheStaleLogAside();
+}
+
+TEST_P(StaleReplicaTest, RecoveryKeepsTheRowsThatOnlyAStaleReplicaHolds) {
+  LoseCurrentReplicas(/*restarts_worker=*/true);
 
   const CollectionRecovery recovery = Recover(4);
 
@@ -257,6 +308,22 @@ TEST_P(OperationsTest, RecoveryKeepsTheRowsThatOnlyAStaleReplicaHolds) {
   // Expected to fail; see journal/bug-recovery-discards-replaced-segment.md.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(CountDiscardedRows(recovery), 0),
                           "CountDiscardedRows");
+}
+
+TEST_P(OperationsTest, HoldersRecordTheHistoryOfASegmentBeforeItsCommit) {
+  const CollectionId id = collection_.GetCollection().GetId();
+  collection_.DeleteRows(0, 100);
+  ASSERT_OK(collection_.Compact(/*is_full=*/true));
+  for (const proto::SegmentInfo& segment :
+       collection_.GetManifest().segments()) {
+    for (const NodeId& node_id : segment.node_ids()) {
+      proto::HistoryRecord record;
+      ASSERT_OK(ReadRecordFile(nodes_.GetFileSystem(GetNodeIndex(node_id)),
+                               GetHistoryRecordPath("/data", id), record));
+      EXPECT_GE(record.reviewed_prefix().end().index(),
+                segment.file().owner_id());
+    }
+  }
 }
 
 void RestartWithoutModels(SimulatedNodes& nodes) {

@@ -166,6 +166,7 @@ class WorkerImpl final : public Worker {
     std::shared_ptr<CollectionContext> context;
     std::shared_ptr<Reconciler> reconciler;
     std::shared_ptr<RowCounter> row_counter;
+    std::shared_ptr<HistoryGuard> history_guard;
   };
 
   template <typename Request, typename Response>
@@ -178,10 +179,11 @@ class WorkerImpl final : public Worker {
         disk_monitor_.GetCallTracker(), collection);
     context->max_training_sample_bytes = options_.max_training_sample_bytes;
     const auto reconciler = std::make_shared<Reconciler>(context);
+    const auto guard = std::make_shared<HistoryGuard>(*context);
     collections_[collection->GetId()] = {context, reconciler,
-                                         std::make_shared<RowCounter>()};
+                                         std::make_shared<RowCounter>(), guard};
     reconciler->Start();
-    Spawn(node_.loop, RunGarbageCollector(context));
+    Spawn(node_.loop, RunGarbageCollector(context, guard));
     Spawn(node_.loop, RunScrubber(context, options_));
     // Verifying the parts takes long, and must not delay the records.
     for (const auto kind : {ImportFileKind::kRecord, ImportFileKind::kPart}) {
@@ -321,6 +323,10 @@ class WorkerImpl final : public Worker {
     const UnreadablePageCheck page_check(node_.file_system);
     absl::StatusOr<Response> response = co_await handler(task, request);
     SIVF_CO_RETURN_IF_ERROR(page_check.CheckPages());
+    // A task that only reads must not wait for a write.
+    if (scope.owner_id() <= context.store.GetMaxWrittenOwnerId()) {
+      co_await opened.history_guard->RecordOwner(scope.owner_id());
+    }
     // Once the owner has ended, garbage collection may have removed the task's
     // inputs and outputs.
     SIVF_CO_RETURN_IF_ERROR(task.CheckCancellation());

@@ -88,6 +88,9 @@ Task<absl::Status> FileStore::WriteFile(FileKey key, DiskPriority priority,
   if (version.ok()) {
     unsynced_files_[key] = ++rename_count_;
     tracked_files_[key] = {*version, /*is_verified=*/true};
+    if (!key.HasIntermediateRows()) {
+      max_written_owner_id_ = std::max(max_written_owner_id_, key.owner_id);
+    }
   } else {
     // Garbage collection repeats a failed removal.
     (co_await RemoveTemporaryFile(key)).IgnoreError();

@@ -119,6 +119,9 @@ class FileStore {
   // and has found no change since.
   bool IsVerified(FileKey key) const;
 
+  // Of the files without intermediate rows that this process has written.
+  LogIndex GetMaxWrittenOwnerId() const { return max_written_owner_id_; }
+
   // Makes FindLostFiles expect `version`, unless it already expects one.
   // WriteFile and VerifyFile track their files themselves.
   void TrackFile(FileKey key, FileVersion version);
@@ -180,6 +183,7 @@ class FileStore {
   // The files that were renamed since the last successful sync, each with its
   // `rename_count_`.
   std::map<FileKey, uint64_t> unsynced_files_;
+  LogIndex max_written_owner_id_ = 0;
   bool has_sync_failed_ = false;
   bool is_removed_ = false;
 };

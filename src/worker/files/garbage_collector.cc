@@ -10,7 +10,6 @@
 #include "base/logging.h"
 #include "metadata/manifest.h"
 #include "metadata/manifest_delta.h"
-#include "worker/files/history_guard.h"
 
 namespace sivf {
 namespace {
@@ -188,14 +187,14 @@ Task<absl::Status> CollectGarbage(CollectionContext& context,
 
 }  // namespace
 
-Task<> RunGarbageCollector(std::shared_ptr<CollectionContext> context) {
+Task<> RunGarbageCollector(std::shared_ptr<CollectionContext> context,
+                           std::shared_ptr<HistoryGuard> guard) {
   RecoveryTracker recoveries;
   HeldSegments held_segments(context->node.node_id);
-  HistoryGuard guard(*context);
   absl::Status previous_status;
   while (!context->collection->IsClosed()) {
     const absl::Status status =
-        co_await CollectGarbage(*context, recoveries, held_segments, guard);
+        co_await CollectGarbage(*context, recoveries, held_segments, *guard);
     if (!status.ok() && previous_status.ok()) {
       LogWarning("collection %s: garbage collection failed: %s",
                  context->collection->GetName(), GetMessage(status));

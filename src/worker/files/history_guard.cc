@@ -44,6 +44,7 @@ replication::History GetHistory(const proto::LogPrefix& prefix) {
 
 Task<absl::Status> HistoryGuard::LoadRecord() {
   if (record_.has_value()) co_return absl::OkStatus();
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
   proto::HistoryRecord record;
   const absl::Status status = co_await context_.store.ReadHistoryRecord(record);
   if (IsProcessLimitError(status)) co_return status;
@@ -55,6 +56,20 @@ Task<absl::Status> HistoryGuard::LoadRecord() {
 }
 
 Task<absl::Status> HistoryGuard::ReviewFiles(const std::set<FileKey>& files) {
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  co_return co_await UpdateRecord(files);
+}
+
+Task<> HistoryGuard::RecordOwner(LogIndex owner_id) {
+  if (owner_id <= saved_index_) co_return;
+  const Semaphore::Permit lock = co_await mutex_.Acquire();
+  // Another history needs the review of all files.
+  if (!record_.has_value() || NeedsReview()) co_return;
+  const std::set<FileKey> files = {FileKey{.owner_id = owner_id}};
+  (co_await UpdateRecord(files)).IgnoreError();
+}
+
+Task<absl::Status> HistoryGuard::UpdateRecord(const std::set<FileKey>& files) {
   const ReplicatedLog& log = context_.collection->GetLog();
   if (context_.collection->IsClosed() ||
       !log.GetStatus().has_applied_read_index) {
@@ -118,6 +133,7 @@ Task<> HistoryGuard::SaveRecord() {
   *record_->mutable_collection() = entry->second;
   is_record_saved_ =
       (co_await context_.store.WriteHistoryRecord(*record_)).ok();
+  if (is_record_saved_) saved_index_ = record_->reviewed_prefix().end().index();
 }
 
 }  // namespace sivf
