@@ -37,7 +37,8 @@ The second condition covers the first collection of a cluster: nodes that have n
 | A configured cluster ID | It protects nobody by default. |
 | Compare the etcd endpoints, or the CA, with those in the directory | A new cluster in the same namespace has the same endpoints, and a recovery may use new ones. |
 
-**Cost.** The last intact directory on an empty etcd needs `trust-catalog`. Four simulated tests of that history now write this file; their assertions are unchanged.
+**Cost.** The last intact directory on an empty etcd needs `trust-catalog`. Four simulated tests of that history and `test_returning_nodes_do_not_drop_the_recovered_collection` now write this file; their assertions are unchanged.
+The script `returning_nodes_drop_recovered_collection.py`, of which the last is the port, needs it too.
 
 **Why two directories remain.** Take a cluster whose etcd is emptied while its nodes are stopped. That is one loss, so any two of its nodes must restore the catalog without an operator,
 also beside new nodes with empty directories. Calling that etcd and those new nodes "a new cluster" changes no byte of any disk or message. Only the operator's intention differs.

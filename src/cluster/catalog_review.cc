@@ -179,7 +179,8 @@ absl::Status CatalogReview::CheckClusterId(uint64_t cluster_id,
     }
     return absl::FailedPreconditionError(absl::StrFormat(
         "etcd has no cluster ID, and %d nodes have registered with this "
-        "directory's, %016x, and %d with another; expected more of %.200s",
+        "directory's, %016x, and %d with another; expected more of %.200s, "
+        "or the file trust-catalog in this directory",
         own_count, cluster_id, foreign_count, absl::StrJoin(peer_ids_, ", ")));
   }
   // Empty nodes that start first on an emptied store form a new cluster.
