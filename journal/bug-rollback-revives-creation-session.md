@@ -52,4 +52,24 @@ without a creation ID, so no rows are deleted. The cleaner drops an abandoned ID
 A placeholder that holds the whole planned entry, for any node to commit, would avoid this except where a drain forces a new plan. It costs a third write per creation, and was not built.
 
 **Tests.** In `ClusterDirectoryTest`: `WriteInTransitDuringARollbackRecreatesNothing`, `WriteInTransitDuringARollbackRenamesNothing`, `CollectionOutlastsTheDropOfItsCreationId` and
-`CleanerDropsNoCreationIdThatWasJustUsed`. `NodeThatMissedTheDropAddsNoWriteInTransit` is expected to fail.
+`CleanerDropsNoCreationIdThatWasJustUsed`.
+
+## Fourth fix: claimed IDs
+
+The remainder had one cause: the real history never learned the ID of the entry in transit, so a drop could not name it.
+
+**Fix.** An attempt first appends its collection ID to the placeholder, and its entry copies that list. So the entry that succeeds lists every ID that can be in transit, and its drop drops them all.
+If two entries of one placeholder exist, the one with the longer list is the later attempt, and keeps the name. A drop spares a listed ID that is a live collection.
+
+| Rejected by reasoning | Why |
+|---|---|
+| A placeholder with the whole entry | A new plan or other settings replace it, which leaves the earlier one in transit again. |
+| Forget an entry whose creation ID is dropped and whose log has not started | An acknowledged collection looks the same after the cleaner has dropped its placeholder. |
+| A second dropped ID that marks a real drop | Each abandoned session would leave a gap between ranges for good. |
+
+**Cost.** A creation in a session takes one more write and read of etcd. Without a session, the claim is part of the placeholder's write. The ID of a losing attempt stays unused until the collection's drop.
+
+**Remainder.** Two attempts that have both read both claims write equal lists. If one of them is then delayed past a rollback and read first by a node that missed the other, either can keep the name.
+A drop still removes both. Letting only the last claimer write would order them, but each round of N concurrent creations would then succeed with a probability of about 1/N, which an application with many replicas meets at every first start.
+
+**Tests.** `NodeThatMissedTheDropAddsNoWriteInTransit`, and `NodeThatMissedTheCreationRenamesNothing`, which renamed the collection in 2 of 36 runs with the claims alone. `SimultaneousAttemptInTransitRenamesNothing` is expected to fail.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <utility>
 
+#include "absl/algorithm/container.h"
 #include "absl/strings/ascii.h"
 #include "base/logging.h"
 #include "cluster/record_file.h"
@@ -80,16 +81,21 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
   entry.set_is_dropped(false);
   // The creation_id of a write that may have applied.
   std::optional<uint64_t> written_id;
-  CollectionId refused_id = 0;
+  CollectionId id = 0;
+  // Whether each write that claimed `id` was refused.
+  bool is_id_unused = false;
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
+    const proto::CatalogEntry* existing = view_.FindCollection(entry.name());
+    proto::CatalogEntry placeholder = FindOpenPlaceholder(entry.name());
+    const bool is_claimed = absl::c_linear_search(
+        (existing != nullptr ? *existing : placeholder).claimed_ids(), id);
+    if (view_.dropped_ids.Contains(id)) id = 0;
     // A proxy may have repeated the write, and relayed only the second result.
-    if (const CollectionId id = std::exchange(refused_id, 0);
-        id != 0 && !view_.collections.contains(id) &&
-        !view_.dropped_ids.Contains(id)) {
-      collection_ids_.ReleaseId(id);
+    if (std::exchange(is_id_unused, false) && !is_claimed && id != 0) {
+      collection_ids_.ReleaseId(std::exchange(id, 0));
     }
-    if (const auto* existing = view_.FindCollection(entry.name())) {
+    if (existing != nullptr) {
       entry = *existing;
       // A log starts only after its entry is saved.
       if (written_id.has_value() ||
@@ -101,7 +107,7 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
       }
       co_return entry;
     }
-    const uint64_t open_id = FindOpenCreationId(entry.name());
+    const uint64_t open_id = placeholder.creation_id();
     if (written_id.value_or(open_id) != open_id) {
       co_return absl::UnavailableError(absl::StrFormat(
           "collection '%s' may have been created and dropped during this "
@@ -118,18 +124,24 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
       SIVF_CO_RETURN_IF_ERROR(co_await WaitForLiveNodes(deadline));
       continue;
     }
-    if (open_id == 0) {
-      // A key is absent again after a drop, but never repeats a revision. So
-      // only this harmless write, not the entry's, can apply after a long
-      // delay.
-      co_await AttemptPlaceholderWrite(entry.name(), deadline);
-      continue;
-    }
     if (plan) {
       SIVF_CO_ASSIGN_OR_RETURN(entry, plan(view_));
     }
-    entry.set_collection_id(collection_ids_.AllocateId());
+    if (!is_claimed) {
+      // A key is absent again after a drop, but never repeats a revision. So
+      // only this harmless write, not the entry's, can apply after a long
+      // delay.
+      const bool is_new_id = id == 0;
+      if (is_new_id) id = collection_ids_.AllocateId();
+      placeholder.add_claimed_ids(id);
+      const bool is_refused =
+          co_await AttemptPlaceholderWrite(std::move(placeholder), deadline);
+      is_id_unused = is_new_id && is_refused;
+      continue;
+    }
+    entry.set_collection_id(id);
     entry.set_creation_id(open_id);
+    *entry.mutable_claimed_ids() = placeholder.claimed_ids();
     entry.clear_initial_directory_ids();
     for (const NodeId& node_id : entry.initial_log_node_ids()) {
       const auto member = view_.members.find(node_id);
@@ -143,11 +155,7 @@ Task<absl::StatusOr<proto::CatalogEntry>> Catalog::CreateCollection(
         .value = SerializeMessage(entry).value(),
         .compared_prefix = MakeClusterKey(KeyKind::kIntent, "")};
     const bool is_refused = co_await mirror_.AttemptWrite(write, deadline);
-    if (is_refused) {
-      refused_id = entry.collection_id();
-    } else {
-      written_id = open_id;
-    }
+    if (!is_refused) written_id = open_id;
   }
 }
 
@@ -156,31 +164,38 @@ Task<absl::StatusOr<uint64_t>> Catalog::PrepareCreation(
   while (true) {
     SIVF_CO_RETURN_IF_ERROR(co_await Refresh(deadline));
     if (view_.FindCollection(name) != nullptr) co_return kUnassignedCreationId;
-    if (const uint64_t id = FindOpenCreationId(name); id != 0) co_return id;
-    co_await AttemptPlaceholderWrite(name, deadline);
+    proto::CatalogEntry placeholder = FindOpenPlaceholder(name);
+    if (placeholder.creation_id() != 0) co_return placeholder.creation_id();
+    co_await AttemptPlaceholderWrite(std::move(placeholder), deadline);
   }
 }
 
-uint64_t Catalog::FindOpenCreationId(const std::string& name) const {
-  const KeyValue* stored =
-      mirror_.FindKey(MakeClusterKey(KeyKind::kName, name));
-  if (stored == nullptr) return 0;
-  const auto entry = ParseMessage<proto::CatalogEntry>(stored->value);
-  const bool is_open = entry.ok() && entry->collection_id() == 0 &&
-                       !view_.dropped_ids.Contains(entry->creation_id());
-  return is_open ? entry->creation_id() : 0;
-}
-
-Task<> Catalog::AttemptPlaceholderWrite(std::string name,
-                                        MonotonicTime deadline) {
+proto::CatalogEntry Catalog::FindOpenPlaceholder(
+    const std::string& name) const {
+  if (const KeyValue* stored =
+          mirror_.FindKey(MakeClusterKey(KeyKind::kName, name))) {
+    const auto entry = ParseMessage<proto::CatalogEntry>(stored->value);
+    if (entry.ok() && entry->collection_id() == 0 &&
+        !view_.dropped_ids.Contains(entry->creation_id())) {
+      return *entry;
+    }
+  }
   proto::CatalogEntry placeholder;
   placeholder.set_name(name);
   placeholder.set_is_dropped(true);
-  placeholder.set_creation_id(creation_ids_.AllocateId());
-  const StoreMirror::Write write{MakeClusterKey(KeyKind::kName, name),
-                                 SerializeMessage(placeholder).value()};
+  return placeholder;
+}
+
+Task<bool> Catalog::AttemptPlaceholderWrite(proto::CatalogEntry placeholder,
+                                            MonotonicTime deadline) {
+  const bool is_new = placeholder.creation_id() == 0;
+  if (is_new) placeholder.set_creation_id(creation_ids_.AllocateId());
+  const StoreMirror::Write write{
+      MakeClusterKey(KeyKind::kName, placeholder.name()),
+      SerializeMessage(placeholder).value()};
   const bool is_refused = co_await mirror_.AttemptWrite(write, deadline);
-  if (is_refused) creation_ids_.ReleaseId(placeholder.creation_id());
+  if (is_new && is_refused) creation_ids_.ReleaseId(placeholder.creation_id());
+  co_return is_refused;
 }
 
 int64_t Catalog::GetKeyRevision(const std::string& key) const {
@@ -252,6 +267,11 @@ Task<absl::Status> Catalog::MarkCollectionDropped(CollectionId collection_id,
     }
     proto::CatalogEntry tombstone = known->second;
     tombstone.set_is_dropped(true);
+    // After a rollback of the store, two attempts may both have succeeded.
+    tombstone.clear_claimed_ids();
+    for (const CollectionId id : known->second.claimed_ids()) {
+      if (!view_.collections.contains(id)) tombstone.add_claimed_ids(id);
+    }
     co_await mirror_.AttemptWrite({key, SerializeMessage(tombstone).value()},
                                   deadline);
   }

@@ -220,10 +220,12 @@ class Catalog {
     return GetKeyRevision(MakeClusterKey(KeyKind::kMember, node_id)) != 0;
   }
 
-  // Returns the creation_id of the placeholder under `name`, or 0 if there is
-  // none or that ID is dropped, as after a rollback of the store.
-  uint64_t FindOpenCreationId(const std::string& name) const;
-  Task<> AttemptPlaceholderWrite(std::string name, MonotonicTime deadline);
+  // Returns the placeholder under `name`. Returns one without a creation_id if
+  // there is none or that ID is dropped, as after a rollback of the store.
+  proto::CatalogEntry FindOpenPlaceholder(const std::string& name) const;
+  // Assigns a missing creation_id. Yields whether the store refused the write.
+  Task<bool> AttemptPlaceholderWrite(proto::CatalogEntry placeholder,
+                                     MonotonicTime deadline);
 
   Task<> LoadAndSaveFile();
 

@@ -318,6 +318,17 @@ void CatalogCopy::ReplaceCorruptKeys(const StoredCluster& stored,
 // it under that name.
 void CatalogCopy::AssignNames(const StoredCluster& stored,
                               std::deque<Repair>& repairs) {
+  // Of two attempts to replace one placeholder, the later one keeps the name.
+  // The earlier one may have been in transit during a rollback of the store.
+  for (const auto& [id, entry] : collections_) {
+    for (const CollectionId claimed_id : entry.claimed_ids()) {
+      const auto other = collections_.find(claimed_id);
+      if (other != collections_.end() && other->second.name() == entry.name() &&
+          other->second.claimed_ids_size() < entry.claimed_ids_size()) {
+        RenameCollection(other->second);
+      }
+    }
+  }
   std::map<std::string, const proto::CatalogEntry*> owners;
   for (const auto& [entry, key] : stored.name_keys) {
     const auto known = collections_.find(entry.collection_id());

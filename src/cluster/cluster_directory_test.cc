@@ -195,8 +195,65 @@ TEST(ClusterDirectoryTest, NodeThatMissedTheDropAddsNoWriteInTransit) {
     cluster.RunFor(10s);
     recreation_count += cluster.GetView(1).collections.size();
   }
+  EXPECT_EQ(recreation_count, 0);
+}
+
+TEST(ClusterDirectoryTest, NodeThatMissedTheCreationRenamesNothing) {
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    for (Duration offset = 0ms; offset < 12ms; offset += 1ms) {
+      DirectoryCluster cluster(seed);
+      CollectionId id = 0;
+      RollBackDuringDelayedCreation(cluster, offset, [&] {
+        cluster.CrashNode(2);
+        id = cluster.Create(1, "items");
+        for (const size_t index : {0, 1}) cluster.PauseNode(index);
+      });
+      cluster.StartNode(2);
+      cluster.RunFor(5s);
+      for (const size_t index : {0, 1}) cluster.ResumeNode(index);
+      cluster.RunFor(10s);
+      EXPECT_EQ(cluster.GetView(1).collections.at(id).name(), "items")
+          << "seed=" << seed << " offset_ms=" << offset / 1ms;
+    }
+  }
+}
+
+TEST(ClusterDirectoryTest, SimultaneousAttemptInTransitRenamesNothing) {
+  constexpr CollectionId kOtherId = 7;
+  const std::string key = MakeClusterKey(KeyKind::kName, "items");
+  size_t rename_count = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    DirectoryCluster cluster(seed);
+    cluster.CrashNode(2);
+    SimulatedStore::Image image = cluster.GetStore().GetImage();
+    const auto restore_image_with = [&](const proto::CatalogEntry& entry) {
+      image.entries[key].key_value = {.key = key,
+                                      .value = SerializeMessage(entry).value(),
+                                      .revision = ++image.revision};
+      cluster.GetStore().RestoreImage(image);
+    };
+    proto::CatalogEntry other;
+    other.set_name("items");
+    other.set_creation_id(kOtherId - 1);
+    other.set_is_dropped(true);
+    other.add_claimed_ids(kOtherId);
+    restore_image_with(other);
+    const CollectionId id = cluster.Create(1, "items");
+    for (const size_t index : {0, 1}) cluster.PauseNode(index);
+    // The other attempt has read both claims, and its write arrives now.
+    other.set_is_dropped(false);
+    other.add_claimed_ids(id);
+    other.set_collection_id(kOtherId);
+    restore_image_with(other);
+    cluster.StartNode(2);
+    cluster.RunFor(15s);
+    for (const size_t index : {0, 1}) cluster.ResumeNode(index);
+    cluster.RunFor(10s);
+    rename_count +=
+        cluster.GetView(1).collections.at(id).name() == "items" ? 0 : 1;
+  }
   // Expected to fail; see journal/bug-rollback-revives-creation-session.md.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recreation_count, 0), "recreation_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(rename_count, 0), "rename_count");
 }
 
 TEST(ClusterDirectoryTest, CollectionOutlastsTheDropOfItsCreationId) {

@@ -32,6 +32,7 @@ CollectionId ComputeDropId(const proto::CatalogEntry& entry) {
 std::vector<CollectionId> ListDropIds(const proto::CatalogEntry& entry) {
   std::vector<CollectionId> ids;
   if (entry.creation_id() != 0) ids.push_back(entry.creation_id());
+  ids.insert(ids.end(), entry.claimed_ids().begin(), entry.claimed_ids().end());
   if (entry.recovery_count() > 0) ids.push_back(ComputeDropId(entry));
   ids.push_back(entry.collection_id());
   return ids;

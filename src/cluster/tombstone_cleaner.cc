@@ -94,6 +94,8 @@ Task<absl::Status> DeleteDroppedLogRecords(const NodeContext& context,
 // Requires that `stored` corresponds to the present entries of `mirror`.
 Task<bool> FoldIds(StoreMirror& mirror, const StoredCluster& stored,
                    std::vector<CollectionId> ids, bool has_placeholder) {
+  std::erase_if(
+      ids, [&](CollectionId id) { return stored.dropped_ids.Contains(id); });
   ids.resize(std::min(ids.size(), kMaxFoldCount));
   DroppedIds folded = stored.dropped_ids;
   for (const CollectionId id : ids) folded.Add(id);

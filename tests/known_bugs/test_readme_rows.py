@@ -37,9 +37,9 @@ CPP_TESTS = {
         "src/node/catalog_recovery_test.cc",
         "TwoForeignDirectoriesAddNoCollectionToANewCluster",
     ),
-    "A write in transit to etcd can recreate a dropped collection": (
+    "A write in transit to etcd can rename a collection": (
         "src/cluster/cluster_directory_test.cc",
-        "NodeThatMissedTheDropAddsNoWriteInTransit",
+        "SimultaneousAttemptInTransitRenamesNothing",
     ),
     "A returning node can keep a dropped collection's files": (
         "src/node/catalog_recovery_test.cc",
