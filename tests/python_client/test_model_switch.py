@@ -1,7 +1,9 @@
 """The steps of docs/import.md#switching-to-a-new-embedding-model, and imports with an open job."""
 
 import contextlib
+import os
 import random
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -14,7 +16,7 @@ import pytest
 import sivf
 from sivf._encoding import encode_import_part
 from sivf.exporter import export_collection
-from sivf.importer import ImportOptions, Progress, import_dataset, open_dataset
+from sivf.importer import Dataset, ImportOptions, Progress, import_dataset, open_dataset
 from sivf.types import AttributeType, Rows
 from support.client import Collection
 from support.cluster import run_sivf
@@ -336,6 +338,40 @@ def test_repetition_after_a_change_of_a_file_mode_keeps_the_rank(
     options = ImportOptions(state_file=Path("state"))
     import_dataset(client, name, open_dataset("rows.parquet"), options)
     assert list(read_rows(products)) == [0, 2]
+    assert "uploading" not in {job["state"] for job in client.list_jobs(name)}
+
+
+@pytest.mark.parametrize("stage", ["opening", "checking"])
+@pytest.mark.parametrize("change", ["none", "new_file", "failed_job"])
+def test_repetition_after_an_interruption_before_the_upload_keeps_the_rank(
+    client: sivf.Client, name: str, collection: Collection, stage: str, change: str
+) -> None:
+    def interrupt() -> None:
+        raise KeyboardInterrupt
+
+    def open_rows() -> Dataset:
+        if stage == "opening":
+            interrupt()
+        return open_dataset("rows.parquet")
+
+    products = client.create_collection(name, 1, attributes=SCHEMA)
+    write_shard("rows.parquet", range(3))
+    report_progress = call_once(interrupt, "checking")
+    options = ImportOptions(state_file=Path("state"), report_progress=report_progress)
+    with pytest.raises(KeyboardInterrupt):
+        import_dataset(client, name, open_rows, options)
+    products.delete([1])
+    if change == "new_file":
+        os.utime("rows.parquet", ns=(time.time_ns(), time.time_ns()))
+    options = ImportOptions(state_file=Path("state"))
+
+    if change == "failed_job":
+        collection.client.call("DELETE", f"/v1/jobs/{client.list_jobs(name)[-1]['job_id']}")
+        with pytest.raises(sivf.InvalidArgumentError, match="would undo"):
+            import_dataset(client, name, open_dataset("rows.parquet"), options)
+    else:
+        import_dataset(client, name, open_dataset("rows.parquet"), options)
+        assert list(read_rows(products)) == ([0, 1, 2] if change == "new_file" else [0, 2])
     assert "uploading" not in {job["state"] for job in client.list_jobs(name)}
 
 

@@ -71,7 +71,7 @@ class ImportOptions:
 @dataclass
 class _State:
     job_id: str
-    input_digest: str
+    input_digest: str  # Empty until the files are opened.
     uploaded_part_count: int = 0
     uploaded_row_count: int = 0
     part_rows: int = 0  # The check of the rows may have lowered it.
@@ -79,6 +79,41 @@ class _State:
         ""  # Of the files' status change times, on which the uploaded parts depend.
     )
     may_be_committed: bool = False
+    # Without an input_digest, it tells whether the files have changed since the job's creation.
+    start_time_ns: int = 0
+
+
+def _load_state(path: Path | None) -> _State | None:
+    if path is None or not path.exists():
+        return None
+    try:
+        return _State(**orjson.loads(path.read_bytes()))
+    except (orjson.JSONDecodeError, TypeError):
+        raise InvalidArgumentError(
+            f"{path} is not the state of an import; delete it, or choose another --state-file"
+        ) from None
+
+
+def _save_state(path: Path | None, state: _State) -> None:
+    if path is not None:
+        temporary_path = path.with_name(f"{path.name}.tmp")
+        with temporary_path.open("wb") as file:
+            file.write(orjson.dumps(state))
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(path)
+
+
+def _delete_state(path: Path | None) -> None:
+    if path is not None:
+        path.unlink(missing_ok=True)
+        path.with_name(f"{path.name}.tmp").unlink(missing_ok=True)  # Left by a killed run.
+
+
+def _is_transient(error: BaseException) -> bool:
+    return isinstance(error, KeyboardInterrupt) or (
+        isinstance(error, SivfError) and error.retryable
+    )
 
 
 def import_dataset(
@@ -99,16 +134,23 @@ def import_dataset(
     """
     options = options or ImportOptions()
     job = (
-        _ReservedJob(client, collection_name)
+        _ReservedJob(client, collection_name, options.state_file)
         if options.job_id is None
         else _SuppliedJob(client, collection_name, options.job_id)
     )
-    with contextlib.closing(job):
+    try:
         job.reserve()
         if callable(dataset):
             dataset = dataset()
         dataset = dataset.apply_schema(_read_schema(client, collection_name))
         _Importer(client, collection_name, dataset, options, job).run()
+    except BaseException as error:
+        if _is_transient(error) and job.is_saved:
+            job.release()
+            error.add_note("Repeat the import to resume it.")
+        raise
+    finally:
+        job.close()
     return dataset
 
 
@@ -127,46 +169,74 @@ def _has_rows(client: Client, collection_name: str) -> bool:
 
 
 class _ReservedJob:
-    """Creates the job of an import, whose creation fixes the rank of its rows."""
+    """Creates the job of an import, whose creation fixes the rank of its rows.
 
-    def __init__(self, client: Client, name: str) -> None:
+    Until the rows are checked, it names the job in `state_file`, for the rank of a repetition.
+    """
+
+    def __init__(self, client: Client, name: str, state_file: Path | None = None) -> None:
         self._transport = client._transport
         self._collection = client.get_collection(name)
+        self._state_file = state_file
+        self._start_time_ns = time.time_ns()
         self._job_id: str | None = None
         self._is_outdated = False  # The reserved job has parts of an earlier run.
+        self.is_saved = False
+        self.input_digest = ""
 
     def reserve(self) -> None:
         """Creates the job now, if the collection exists."""
         with contextlib.suppress(NotFoundError):
             self._job_id = self._create_job(require_unwritten=False)
+        if self._state_file is not None and not self._state_file.exists():
+            self.save_job_id()
 
     def inherit_rank(self, job_id: str) -> None:
         """Makes `take` replace the job of an earlier run, and undo no write since that began."""
         self.close()
         self._job_id, self._is_outdated = job_id, True
+        self.save_job_id()
 
     def take(self, requires_empty: bool) -> str:
-        """Returns a job that undoes no write since `reserve`, and which the caller must finish."""
+        """Returns a job that undoes no write since `reserve`. It stays open only if released."""
         if self._job_id is None:
-            return self._create_job(require_unwritten=True, require_empty=requires_empty)
-        if requires_empty or self._is_outdated:
-            job_id = self._create_job(
-                require_unwritten=False, require_empty=requires_empty, rank_job_id=self._job_id
+            self._job_id = self._create_job(require_unwritten=True, require_empty=requires_empty)
+        elif requires_empty or self._is_outdated:
+            earlier_id = self._job_id
+            self._job_id = self._create_job(
+                require_unwritten=False, require_empty=requires_empty, rank_job_id=earlier_id
             )
-            self.close()
-            return job_id
-        job_id, self._job_id = self._job_id, None
-        return job_id
+            try:
+                self.save_job_id()
+            finally:
+                self._cancel_job(earlier_id)
+        return self._job_id
+
+    def save_job_id(self) -> None:
+        if self._job_id is not None and self._state_file is not None:
+            # Without a status_digest, a repetition checks the rows again.
+            state = _State(self._job_id, self.input_digest, start_time_ns=self._start_time_ns)
+            _save_state(self._state_file, state)
+            self.is_saved = True
 
     def renew_rank_holder(self) -> None:
         """Keeps the job whose rank `take` passes on from expiring, if there is one."""
 
+    def release(self) -> None:
+        """Leaves the job and the state file to the caller."""
+        self._job_id, self.is_saved = None, False
+
     def close(self) -> None:
-        """Cancels a reserved job. If that fails, the job expires."""
-        job_id, self._job_id = self._job_id, None
-        if job_id is not None:
-            with contextlib.suppress(SivfError):
-                self._call("DELETE", f"/v1/jobs/{job_id}")
+        """Cancels a job that was not released."""
+        if self.is_saved:
+            _delete_state(self._state_file)
+        if self._job_id is not None:
+            self._cancel_job(self._job_id)
+        self.release()
+
+    def _cancel_job(self, job_id: str) -> None:
+        with contextlib.suppress(SivfError):  # The job would also expire.
+            self._call("DELETE", f"/v1/jobs/{job_id}")
 
     def _create_job(self, **conditions: bool | str) -> str:
         fields = {**conditions, "rows_precede_job": True}
@@ -209,7 +279,8 @@ class _SuppliedJob(_ReservedJob):
                 f"--job has the state {state}, expected uploading; open a new job, and then export"
                 " the source again"
             )
-        return self._create_job(rank_job_id=self._supplied_id)
+        self._job_id = self._create_job(rank_job_id=self._supplied_id)
+        return self._job_id
 
     def renew_rank_holder(self) -> None:
         if time.monotonic() - self._renewal_time >= JOB_RENEWAL_INTERVAL_S:
@@ -240,10 +311,12 @@ class _Importer:
         self._layout = {"list_count": options.list_count, "segment_rows": options.segment_rows}
 
     def run(self) -> None:
-        digest = self._compute_input_digest()
-        state = self._load_state()
+        digest = self._job.input_digest = self._compute_input_digest()
+        state = None if self._job.is_saved else _load_state(self._options.state_file)
+        if state is not None and not state.input_digest and self._are_files_older(state):
+            state.input_digest = digest
         if state is not None and state.input_digest == digest and self._is_published(state):
-            self._delete_state()
+            _delete_state(self._options.state_file)
             return
         job_state = None if state is None else self._get_job_state(state)
         has_lost_job = state is not None and job_state in ("failed", None)
@@ -256,19 +329,17 @@ class _Importer:
             has_lost_rank = is_repeated and self._options.job_id is None
             state = self._restart_job(digest) if has_lost_rank else self._start_job(digest)
             state.status_digest = self._compute_status_digest()
+            self._job.release()
         self._part_rows = state.part_rows = state.part_rows or self._part_rows
         try:
             self._job.close()  # A resumed import keeps its own job.
-            self._save_state(state)
+            _save_state(self._options.state_file, state)
             if self._get_job_state(state) == "uploading":
                 self._upload_parts(state)
                 self._commit_job(state)
             self._wait_for_job(state)
         except BaseException as error:
-            is_transient = isinstance(error, KeyboardInterrupt) or (
-                isinstance(error, SivfError) and error.retryable
-            )
-            if is_transient and self._options.state_file is not None:
+            if _is_transient(error) and self._options.state_file is not None:
                 error.add_note("Repeat the import to resume it.")
             else:
                 error.add_note(self._cancel_job(state))
@@ -276,7 +347,7 @@ class _Importer:
         # The job ranks below every write since the interrupted run, which may hide all its rows.
         if is_resumed and not self._is_published(state):
             raise NotFoundError(f"collection {self._name} was dropped after the import")
-        self._delete_state()
+        _delete_state(self._options.state_file)
 
     def _call(self, method: str, path: str, body: bytes | None = None, **options: Any) -> Any:
         return self._transport.run(self._transport.dispatcher.call(method, path, body, **options))
@@ -304,16 +375,9 @@ class _Importer:
         versions = [shard.versions for shard in self._dataset.shards]
         return hashlib.sha256(repr(versions).encode()).hexdigest()
 
-    def _load_state(self) -> _State | None:
-        path = self._options.state_file
-        if path is None or not path.exists():
-            return None
-        try:
-            return _State(**orjson.loads(path.read_bytes()))
-        except (orjson.JSONDecodeError, TypeError):
-            raise InvalidArgumentError(
-                f"{path} is not the state of an import; delete it, or choose another --state-file"
-            ) from None
+    def _are_files_older(self, state: _State) -> bool:
+        versions = [version for shard in self._dataset.shards for version in shard.versions]
+        return all(version.modification_time_ns <= state.start_time_ns for version in versions)
 
     def _resume_job(self, state: _State, job_state: str | None, digest: str) -> bool:
         """Returns whether the job of `state` continues. An outdated one is cancelled."""
@@ -324,7 +388,7 @@ class _Importer:
             self._job.inherit_rank(state.job_id)
         else:
             self._call("DELETE", f"/v1/jobs/{state.job_id}")
-            self._delete_state()
+            _delete_state(self._options.state_file)
         return False
 
     def _is_published(self, state: _State) -> bool:
@@ -395,15 +459,10 @@ class _Importer:
             )
             return _State(self._job.take(has_default_ids), digest)
         self._check_collection(info, metric)
-        # The job precedes the check, so that the writes during it rank above the import. It is
-        # not saved yet, because a resumed import skips the check.
+        # The job precedes the check, so that the writes during it rank above the import.
         state = _State(self._job.take(has_default_ids), digest)
-        try:
-            self._check_rows(info["metric"], info["attributes"], state.job_id)
-        except BaseException:
-            with contextlib.suppress(SivfError):  # The job would also expire.
-                self._call("DELETE", f"/v1/jobs/{state.job_id}")
-            raise
+        self._job.save_job_id()
+        self._check_rows(info["metric"], info["attributes"], state.job_id)
         return state
 
     def _check_collection(self, info: CollectionInfo, metric: Metric | None) -> None:
@@ -469,7 +528,7 @@ class _Importer:
             for upload in self._submit_uploads(executor, state):
                 state.uploaded_row_count += upload.result()
                 state.uploaded_part_count += 1
-                self._save_state(state)
+                _save_state(self._options.state_file, state)
                 self._report_progress(Progress("uploading", state.uploaded_row_count))
         finally:
             executor.shutdown(wait=False)
@@ -498,7 +557,7 @@ class _Importer:
         for shard in self._dataset.shards:
             shard.check_unchanged()
         state.may_be_committed = True
-        self._save_state(state)
+        _save_state(self._options.state_file, state)
         body = encode_fields({"part_count": state.uploaded_part_count, **self._layout})
         self._call("POST", f"/v1/jobs/{state.job_id}/commit", body)
 
@@ -517,20 +576,6 @@ class _Importer:
                 return "No row was imported."
             self._call("DELETE", f"/v1/jobs/{state.job_id}")
             is_published = self._get_job_state(state) == "succeeded"
-            self._delete_state()
+            _delete_state(self._options.state_file)
             return "All rows were imported." if is_published else "No row was imported."
         return f"The job could not be cancelled; see its outcome at /v1/jobs/{state.job_id}."
-
-    def _save_state(self, state: _State) -> None:
-        if (path := self._options.state_file) is not None:
-            temporary_path = path.with_name(f"{path.name}.tmp")
-            with temporary_path.open("wb") as file:
-                file.write(orjson.dumps(state))
-                file.flush()
-                os.fsync(file.fileno())
-            temporary_path.replace(path)
-
-    def _delete_state(self) -> None:
-        if (path := self._options.state_file) is not None:
-            path.unlink(missing_ok=True)
-            path.with_name(f"{path.name}.tmp").unlink(missing_ok=True)  # Left by a killed run.
