@@ -17,7 +17,7 @@ from support.attributes import assert_stored_rows_equal, get_row_bits
 from support.client import Collection
 from support.cluster import BINARY, COMMAND_TIMEOUT_S
 from support.waiting import wait_until
-from support.workload import DIMENSION, get_fingerprints
+from support.workload import DIMENSION, assert_error, get_fingerprints
 from test_backup import (
     SMALL_FILES,
     assert_reads_are_refused,
@@ -121,6 +121,33 @@ def test_backup_fails_if_its_output_is_full(collection):
         backup = run_with_stream("backup", collection, stdout=output)
     assert backup.returncode == 1
     assert b"No space left" in backup.stderr
+
+
+def test_backup_fails_if_its_output_is_closed(collection):
+    collection.create(DIMENSION)
+    command = [BINARY, "backup", "--endpoint", collection.client.endpoint]
+    command += ["--collection", collection.name, "-"]
+    backup = subprocess.run(
+        ["sh", "-c", 'exec "$@" >&-', "sh", *command],
+        capture_output=True,
+        check=False,
+        timeout=COMMAND_TIMEOUT_S,
+    )
+    assert backup.returncode == 1
+    assert b"the standard output is closed" in backup.stderr
+
+
+def test_unfinished_restore_refuses_an_import_that_requires_no_rows(collection, target):  # noqa: F811
+    collection.create(1)
+    collection.upsert([1], [[1]])
+    stream = run_with_stream("backup", collection).stdout
+    assert run_with_stream("restore", target, input=stream[:-1]).returncode == 1
+
+    refusal = target.send("imports", require_empty=True)
+
+    assert_error(refusal, 409, "ALREADY_EXISTS", "has an unfinished restore")
+    assert run_with_stream("restore", target, input=stream).returncode == 0
+    assert target.get_rows([1]) == {1: [1]}
 
 
 def test_successful_backup_and_restore_leave_no_failed_job(collection, target):  # noqa: F811

@@ -72,7 +72,7 @@ void AddDirectoryOption(CLI::App& command, Path& directory,
 
 }  // namespace
 
-void AddBackupCommand(CLI::App& app) {
+void AddBackupCommand(CLI::App& app, bool is_output_closed) {
   const auto arguments = std::make_shared<TransferArguments<BackupSettings>>();
   BackupSettings& settings = arguments->settings;
   CLI::App& command = *app.add_subcommand(
@@ -92,9 +92,13 @@ void AddBackupCommand(CLI::App& app) {
                       kDefaultBackupTimeout / 1s));
   AddIntegerOption(command, "--file-rows", settings.file_rows, 1, kMaxUint32,
                    "Maximum rows per file (default and limit: about 6 MiB)");
-  SetCommandAction(command, [arguments] {
+  SetCommandAction(command, [arguments, is_output_closed] {
     if (arguments->settings.directory != kBackupStreamPath) {
       return RunTransfer(*arguments, BackUpCollection, "Backed up", stdout);
+    }
+    if (is_output_closed) {
+      return absl::InvalidArgumentError(
+          "the standard output is closed, expected a pipe or a file");
     }
     SIVF_RETURN_IF_ERROR(CheckNotTerminal(STDOUT_FILENO, "output"));
     // A closed pipe then fails a write, so that the snapshot is released.

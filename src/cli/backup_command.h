@@ -5,7 +5,8 @@
 namespace sivf {
 
 // Adds `sivf backup`, which writes a snapshot of a collection to a directory.
-void AddBackupCommand(CLI::App& app);
+// With `is_output_closed`, it refuses to write a stream.
+void AddBackupCommand(CLI::App& app, bool is_output_closed);
 
 // Adds `sivf restore`, which creates a collection from such a directory.
 void AddRestoreCommand(CLI::App& app);

@@ -91,6 +91,7 @@ int FlushOutput(int exit_status) {
 
 int main(int argc, char** argv) {
   if (getpid() == 1) return sivf::RunInitProcess(argv);
+  const bool is_output_closed = fcntl(STDOUT_FILENO, F_GETFD) < 0;
   OpenClosedStandardStreams();
   RaiseOpenFileLimit();
   CLI::App app("A distributed vector search engine.", "sivf");
@@ -121,7 +122,7 @@ int main(int argc, char** argv) {
   sivf::AddReadyCommand(app);
   sivf::AddRecallCommand(app);
   sivf::AddRetrainCommand(app);
-  sivf::AddBackupCommand(app);
+  sivf::AddBackupCommand(app, is_output_closed);
   sivf::AddRestoreCommand(app);
   sivf::AddNodeCommand(app);
   sivf::AddQuarantineCommand(app);

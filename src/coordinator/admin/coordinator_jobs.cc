@@ -257,6 +257,11 @@ Service::Result<std::string> Coordinator::StartConditionalImport(
       status = absl::AlreadyExistsError(
           absl::StrFormat("collection %s exists with %d rows, expected 0", name,
                           description->row_count));
+    } else if (description.ok() && description->is_restoring &&
+               conditions.restore_token.empty()) {
+      status = absl::AlreadyExistsError(absl::StrFormat(
+          "collection %s has an unfinished restore, expected an empty one",
+          name));
     }
   }
   if (status.ok()) co_return job_id;
