@@ -241,6 +241,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [export-lacks-added-attributes](bug-export-lacks-added-attributes.md),
 [failed-restore-not-repeatable](bug-failed-restore-not-repeatable.md),
 [failed-stream-replaces-backup](bug-failed-stream-replaces-backup.md),
+[backup-to-closed-output](bug-backup-to-closed-output.md),
 [interrupted-backup-leaves-files](bug-interrupted-backup-leaves-files.md),
 [large-backup-exceeds-part-limit](bug-large-backup-exceeds-part-limit.md),
 [older-restore-misses-recall](bug-older-restore-misses-recall.md),
@@ -308,6 +309,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [import-csv-quotes](bug-import-csv-quotes.md),
 [import-dotted-numbers](bug-import-dotted-numbers.md),
 [import-emptiness-check-not-atomic](bug-import-emptiness-check-not-atomic.md),
+[import-takes-restoring-collection-for-empty](bug-import-takes-restoring-collection-for-empty.md),
 [import-first-id-skips-order-check](bug-import-first-id-skips-order-check.md),
 [import-forgotten-job](bug-import-forgotten-job.md),
 [import-garbles-utf16](bug-import-garbles-utf16.md),
@@ -341,6 +343,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [imports-share-a-job](bug-imports-share-a-job.md),
 [model-switch-loses-writes](bug-model-switch-loses-writes.md),
 [repeated-import-undoes-deletes](bug-repeated-import-undoes-deletes.md),
+[import-interrupted-before-upload](bug-import-interrupted-before-upload.md),
 [retried-import-leaves-open-job](bug-retried-import-leaves-open-job.md),
 [connectors-choose-among-inputs](bug-connectors-choose-among-inputs.md),
 [import-table-partitions](bug-import-table-partitions.md),
@@ -431,6 +434,9 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [recovery-discards-moved-segment](bug-recovery-discards-moved-segment.md),
 [recovery-discards-replaced-segment](bug-recovery-discards-replaced-segment.md),
 [clock-jump-expires-quarantine](bug-clock-jump-expires-quarantine.md),
+[recovery-deletes-stale-log](bug-recovery-deletes-stale-log.md),
+[history-record-lags-files](bug-history-record-lags-files.md),
+[salvage-uses-first-log](bug-salvage-uses-first-log.md),
 [retried-recover-hides-discarded-data](bug-retried-recover-hides-discarded-data.md),
 [returning-nodes-drop-recovered-collection](bug-returning-nodes-drop-recovered-collection.md),
 [returning-nodes-undo-forced-recovery](bug-returning-nodes-undo-forced-recovery.md),

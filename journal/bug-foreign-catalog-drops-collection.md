@@ -32,4 +32,17 @@ counted as a clone's while that node was still under review.
 
 Commit 695eb75b also exempted the present process and those that etcd lists. It passed the script and 200 simulated histories, but not a variant in which the foreign nodes start first.
 It was undone too: in an independent model-run test, a node was killed between its registration and the first save of its file, and after a rollback of etcd alone it refuted a real drop, which
-stopped the cluster. That history is within the fault model, and its files equal those of the clone. Keeping the files of a restored drop is untried.
+stopped the cluster. That history is within the fault model, and its files equal those of the clone. The files of such a drop now go to [the quarantine](quarantine.md).
+
+## Why no rule closes it
+
+| History | Steps | Required |
+|---|---|---|
+| A | n0 stops, and etcd is copied. n1 and n2 exclude n0, and drop the collection. All stop, etcd is rolled back to the copy, and all start. | One loss of state, so the acknowledged drop must hold without an operator. |
+| B | All stop, and every directory is copied. In the clone, n1 and n2 do as in A. Their directories then start with the original's etcd and n0. | The collection must stay. |
+
+B can use the very directories of A: the only difference is that two more directories exist somewhere, which no process reads. So every rule gives both the same outcome.
+
+That includes the logs' epochs, which were the untried idea. In both histories, n0's log is a prefix of the one that ended in the drop. Epochs differ only if the original has held an election since the copy,
+and the drop would have to carry its log position, whereas dropped IDs are stored as ranges precisely to keep nothing per drop. The clone's n0 may also have run, as in the open test. That is what both undone commits
+tested for, and it equals A with a kill of n0 between its registration and the save of its file.
