@@ -160,6 +160,14 @@ Task<> Leader::Run() {
       replica_.Resign();
       context_.changed.NotifyAll();
       break;
+    } else {
+      // This node may be the one that is cut off. The first peer to respond
+      // must not then suspend the other, whose response is in transit.
+      for (const auto& [node_id, peer] : peers_) {
+        peer->failure_time =
+            std::max(peer->failure_time,
+                     context_.GetTime() - kExclusionDelay + kFailureTimeout);
+      }
     }
     MonotonicTime wake_time =
         std::min({context_.GetTime() + kHeartbeatInterval, ReleaseEntries(),

@@ -53,6 +53,22 @@ class LogInstancesTest : public LogTestFixture {
 INSTANTIATE_TEST_SUITE_P(Seeds, LogInstancesTest,
                          ::testing::Range<uint64_t>(0, 5));
 
+TEST_P(LogInstancesTest, LeaderThatWasCutOffSuspendsNoReplica) {
+  StartCluster(3);
+  AppendEntries(leader_, 1);
+  // Without the store, the others elect no leader.
+  cluster_->GetStore().SetAvailable(false);
+  cluster_->IsolateNodeFromPeers(leader_);
+  cluster_->RunFor(5s);
+  cluster_->HealPartitions();
+  cluster_->RunFor(2s);
+
+  // A suspension would be an entry.
+  const LogIndex expected_index = last_index_ + 1;
+  AppendEntries(leader_, 1);
+  EXPECT_EQ(last_index_, expected_index);
+}
+
 TEST_P(LogInstancesTest, FormerProcessFormsNoQuorumAndStops) {
   for (const bool is_leader : {false, true}) {
     StartCluster(3);
