@@ -437,6 +437,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [recovery-deletes-stale-log](bug-recovery-deletes-stale-log.md),
 [history-record-lags-files](bug-history-record-lags-files.md),
 [salvage-uses-first-log](bug-salvage-uses-first-log.md),
+[recovery-empties-intact-workers](bug-recovery-empties-intact-workers.md),
 [cut-off-leader-suspends-replica](bug-cut-off-leader-suspends-replica.md),
 [retried-recover-hides-discarded-data](bug-retried-recover-hides-discarded-data.md),
 [returning-nodes-drop-recovered-collection](bug-returning-nodes-drop-recovered-collection.md),

@@ -1,14 +1,18 @@
-"""A forced recovery after the two current log replicas are lost, and all other nodes restart."""
+"""A forced recovery after the current log replicas are lost, and all other nodes restart."""
 
+import contextlib
 import json
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 from support.attributes import assert_stored_rows_equal, get_row_bits
+from support.client import Collection
 from support.cluster import run_sivf
 from support.waiting import wait_until
 from test_quarantine import RECOVERY_COMMAND, create_mirror, list_segment_names, wait_for_live_nodes
 from test_rollback import is_log_open
+from test_worker_role import start_worker
 
 
 def test_recovery_keeps_the_rows_of_segments_that_the_lost_replicas_had_merged(start_cluster):
@@ -43,3 +47,35 @@ def test_recovery_keeps_the_rows_of_segments_that_the_lost_replicas_had_merged(s
     (report,) = json.loads(output.stdout)["collections"]
     assert report["discarded_segments"] == []
     assert_stored_rows_equal(mirror.collection, get_row_bits(mirror.rows))
+
+
+def does_checkpoint_name_all_files(directory: Path) -> bool:
+    contents = b"".join(map(Path.read_bytes, directory.glob("spare_checkpoints/*/checkpoint")))
+    paths = [*directory.glob("files/*/*.segment"), *directory.glob("files/*/*.bitmap")]
+    nonces = [int(path.stem.partition("-")[2], 16) for path in paths]
+    return all(nonce.to_bytes(8, "little") in contents for nonce in nonces)
+
+
+def test_recovery_keeps_the_segments_after_the_loss_of_all_control_nodes(start_cluster, tmp_path):
+    cluster = start_cluster(serve_arguments=["--roles", "coordinator,log,controller"])
+    directories = [tmp_path / "worker0", tmp_path / "worker1"]
+    with contextlib.ExitStack() as stack:
+        for directory in directories:
+            wait_until(start_worker(cluster, directory, stack).is_ready, "the worker is ready")
+        wait_for_live_nodes(cluster, [*cluster.node_ids, "worker0", "worker1"])
+        mirror = create_mirror(cluster)
+        mirror.collection.post("compact")
+        wait_until(partial(does_checkpoint_name_all_files, directories[0]), "the checkpoint")
+        cluster.kill(*cluster.node_ids)
+    for node_id in cluster.node_ids:
+        cluster.wipe(node_id)
+
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor() as executor:
+        workers = [start_worker(cluster, directory, stack) for directory in directories]
+        start = executor.submit(cluster.start)
+        for client in [*workers, *map(cluster.get_client, cluster.node_ids)]:
+            wait_until(partial(is_log_open, Collection(client, "items")), "the log is open")
+        run_sivf(*RECOVERY_COMMAND, "--endpoint", mirror.collection.client.endpoint)
+        start.result()
+
+        assert_stored_rows_equal(mirror.collection, get_row_bits(mirror.rows))

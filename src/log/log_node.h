@@ -49,6 +49,9 @@ class LogNode final : public ReplicatedLog,
       std::vector<NodeId> spare_node_ids, ZoneMap zones, bool are_nodes_stopped,
       MonotonicTime deadline) override;
   Task<bool> PreserveEntries(LogIndex index) override;
+  void SetKeepsSpareCheckpoint(bool keeps_checkpoint) override {
+    spare_checkpoint_.SetPermanent(keeps_checkpoint);
+  }
   LogStatus GetStatus() const override;
   proto::LogPrefix GetAppliedPrefix() const override;
   void Drop() override;

@@ -206,6 +206,10 @@ class ReplicatedLog {
   // entries yields true, since a full disk needs the removal.
   virtual Task<bool> PreserveEntries(LogIndex index) = 0;
 
+  // With true, PreserveEntries stores the state also while all replicas count,
+  // so that it outlasts the loss of them all. That never delays a removal.
+  virtual void SetKeepsSpareCheckpoint(bool keeps_checkpoint) = 0;
+
   virtual LogStatus GetStatus() const = 0;
 
   // Returns the entries that this node has applied.

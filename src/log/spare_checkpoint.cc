@@ -12,6 +12,9 @@ namespace {
 
 // Checkpoints take at most a tenth of a disk thread's time.
 constexpr int kPausePerWriteDuration = 9;
+// While all replicas count, they take at most 2%, and rarely repeat an error.
+constexpr int kHealthyPausePerWriteDuration = 49;
+constexpr Duration kHealthyRetryDelay = 1min;
 
 }  // namespace
 
@@ -32,7 +35,8 @@ Task<> SpareCheckpoint::Load() {
 Task<> SpareCheckpoint::Run() {
   const auto is_obsolete = [this] {
     const LogIndex index = applier_.GetAppliedIndex();
-    return has_file_ && !is_in_use_ && index > index_ && !IsLogDegraded();
+    return has_file_ && !is_in_use_ && index > index_ && !is_permanent_ &&
+           !IsLogDegraded();
   };
   while (co_await context_.WaitUntil(MonotonicTime::max(), is_obsolete)) {
     co_await RemoveCheckpoint();
@@ -45,20 +49,33 @@ Task<> SpareCheckpoint::Run() {
   } while (has_file_);
 }
 
+void SpareCheckpoint::SetPermanent(bool is_permanent) {
+  if (std::exchange(is_permanent_, is_permanent) != is_permanent) {
+    context_.changed.NotifyAll();
+  }
+}
+
 Task<bool> SpareCheckpoint::PreserveEntries(LogIndex index) {
-  if (context_.is_dropped || !IsLogDegraded() ||
+  const bool is_degraded = IsLogDegraded();
+  if (context_.is_dropped || (!is_degraded && !is_permanent_) ||
       std::max(index_, context_.replica.GetSyncedIndex()) >= index) {
     co_return true;
   }
   const MonotonicTime start_time = context_.GetTime();
-  if (is_in_use_ || start_time < next_write_time_) co_return false;
+  if (is_in_use_ || start_time < (is_degraded ? next_write_time_
+                                              : next_healthy_write_time_)) {
+    co_return !is_degraded;
+  }
   is_in_use_ = has_file_ = true;
   const absl::Status status = co_await WriteCheckpoint();
   is_in_use_ = false;
   context_.changed.NotifyAll();
   const MonotonicTime now = context_.GetTime();
   next_write_time_ = now + (kPausePerWriteDuration * (now - start_time));
+  next_healthy_write_time_ =
+      now + (kHealthyPausePerWriteDuration * (now - start_time));
   if (!status.ok()) {
+    next_healthy_write_time_ += kHealthyRetryDelay;
     LogWarning("log %d: cannot write a spare checkpoint: %s",
                context_.collection_id, GetMessage(status));
   }

@@ -9,7 +9,8 @@ namespace sivf::replication {
 // A checkpoint that a node writes, while only two replicas store the log,
 // before it removes the files that entries have replaced. If both are lost, a
 // forced recovery starts from it, instead of from a state whose files are gone.
-// It counts in no quorum. See journal/spare-checkpoints.md.
+// A permanent one covers the loss of all replicas. It counts in no quorum. See
+// journal/spare-checkpoints.md.
 class SpareCheckpoint {
  public:
   SpareCheckpoint(LogContext& context, Applier& applier);
@@ -22,6 +23,9 @@ class SpareCheckpoint {
 
   // Has the contract of ReplicatedLog::PreserveEntries.
   Task<bool> PreserveEntries(LogIndex index);
+
+  // Has the contract of ReplicatedLog::SetKeepsSpareCheckpoint.
+  void SetPermanent(bool is_permanent);
 
   // Whether it has entries that this node does not know to be committed.
   bool IsAhead() const { return index_ > context_.replica.GetCommitIndex(); }
@@ -41,9 +45,11 @@ class SpareCheckpoint {
   Applier& applier_;
   LogFiles files_;
   LogIndex index_ = 0;  // 0 without a usable checkpoint.
+  bool is_permanent_ = false;
   bool has_file_ = false;
   bool is_in_use_ = false;
   MonotonicTime next_write_time_ = MonotonicTime::min();
+  MonotonicTime next_healthy_write_time_ = MonotonicTime::min();
 };
 
 }  // namespace sivf::replication

@@ -310,6 +310,21 @@ TEST_P(StaleReplicaTest, RecoveryKeepsTheRowsThatOnlyAStaleReplicaHolds) {
                           "CountDiscardedRows");
 }
 
+TEST_P(StaleReplicaTest, RecoveryWithoutAnyReplicaKeepsIntactSegments) {
+  collection_.SetClientIndex(4);
+  SetReplicationFactor(kNodeCount);
+  ASSERT_OK(collection_.Compact(/*is_full=*/true));
+  for (const size_t node : {0, 1, 2}) nodes_.CrashNode(node);
+  for (const size_t node : {3, 4}) nodes_.RestartNode(node);
+  nodes_.RunFor(10s);
+
+  ASSERT_OK(Recover(4).error);
+
+  const uint64_t row_count = GetRowCount(4);
+  // Expected to fail; see journal/bug-recovery-empties-intact-workers.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, kRowCount), "row_count");
+}
+
 TEST_P(OperationsTest, HoldersRecordTheHistoryOfASegmentBeforeItsCommit) {
   const CollectionId id = collection_.GetCollection().GetId();
   collection_.DeleteRows(0, 100);

@@ -17,6 +17,10 @@ CPP_TESTS = {
         "src/node/operations_test.cc",
         "RecoveryKeepsTheRowsThatOnlyAStaleReplicaHolds",
     ),
+    "A forced recovery without any log replica can empty a collection": (
+        "src/node/operations_test.cc",
+        "RecoveryWithoutAnyReplicaKeepsIntactSegments",
+    ),
     "One directory of a recovered clone can stop a log": (
         "src/node/recovery_fence_test.cc",
         "FenceOfACloneStopsNoLogOnAnEmptiedStore",

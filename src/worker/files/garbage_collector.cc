@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/crc32c.h"
 #include "base/logging.h"
 #include "metadata/manifest.h"
 #include "metadata/manifest_delta.h"
@@ -137,6 +138,34 @@ std::set<FileKey> SelectGarbage(const CollectionContext& context,
   return files;
 }
 
+// Returns whether `node_id` is one of the two live workers without the log role
+// that keep a spare checkpoint of the collection. Machines with that role often
+// share a cause of failure.
+bool KeepsSpareCheckpoint(const ClusterView& view, const NodeId& node_id,
+                          CollectionId collection_id) {
+  constexpr size_t kCopyCount = 2;
+  const auto is_eligible = [](const Member& member) {
+    return member.AcceptsSegments() && !member.registration.is_log_replica();
+  };
+  const auto get_rank = [&](const NodeId& id) {
+    // The multiplication gives each collection another order of the nodes.
+    constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
+    return std::pair((ComputeCrc32c(id) ^ collection_id) * kMultiplier,
+                     std::string_view(id));
+  };
+  const auto own = view.members.find(node_id);
+  if (own == view.members.end() || !is_eligible(own->second)) return false;
+  const auto own_rank = get_rank(node_id);
+  size_t preceding_count = 0;
+  for (const auto& [id, member] : view.members) {
+    if (member.is_live && is_eligible(member) && get_rank(id) < own_rank &&
+        ++preceding_count == kCopyCount) {
+      return false;
+    }
+  }
+  return true;
+}
+
 Task<absl::Status> CollectGarbage(CollectionContext& context,
                                   RecoveryTracker& recoveries,
                                   HeldSegments& held_segments,
@@ -149,6 +178,19 @@ Task<absl::Status> CollectGarbage(CollectionContext& context,
   if (!context.overlays.IsEmpty()) {
     context.overlays.RemoveUnused(context.collection->GetRetainedManifests(),
                                   context.node.background_executor);
+  }
+  ReplicatedLog& log = context.collection->GetLog();
+  const bool keeps_checkpoint =
+      KeepsSpareCheckpoint(*context.directory.GetView(), context.node.node_id,
+                           context.collection->GetId());
+  log.SetKeepsSpareCheckpoint(keeps_checkpoint);
+  if (keeps_checkpoint) {
+    // A checkpoint from before a forced recovery may have discarded entries.
+    const LogIndex history_start =
+        GetHistoryNumber(context.collection->GetLatestSnapshot().index) *
+        kForcedRecoveryIndexGap;
+    co_await log.PreserveEntries(
+        std::max(history_start, context.GetLatestManifest()->commit_index()));
   }
   SIVF_CO_RETURN_IF_ERROR(co_await guard.LoadRecord());
   SIVF_CO_ASSIGN_OR_RETURN(FileStore::Listing listing,
@@ -175,7 +217,7 @@ Task<absl::Status> CollectGarbage(CollectionContext& context,
     return !file.first.HasIntermediateRows();
   };
   if (std::ranges::any_of(garbage, may_be_replaced) &&
-      !co_await context.collection->GetLog().PreserveEntries(
+      !co_await log.PreserveEntries(
           context.GetLatestManifest()->commit_index())) {
     co_return status;
   }
