@@ -678,5 +678,6 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [simulation-seeds-stall](bug-simulation-seeds-stall.md),
 [split-read-mixes-aliased-collections](bug-split-read-mixes-aliased-collections.md),
 [stride-stays-in-interleaved-zone](bug-stride-stays-in-interleaved-zone.md),
+[target-change-misses-recall](bug-target-change-misses-recall.md),
 [tls-absolute-host-names](bug-tls-absolute-host-names.md),
 [up-waits-for-exited-etcd-member](bug-up-waits-for-exited-etcd-member.md)

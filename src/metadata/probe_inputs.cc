@@ -28,7 +28,7 @@ EffortLevel ConvertMargins(const proto::Calibration& calibration) {
       kMaxEstimatedLevel, kAllListsLevel));
 }
 
-// A provisional calibration has no target.
+// The calibration has no target before the first measurement.
 float CountTargetHalvings(const proto::Manifest& manifest) {
   const double calibrated = manifest.calibration().target_recall();
   const double current = GetTargetRecall(manifest.settings());
@@ -56,6 +56,11 @@ LongRow DecodeLongRow(const proto::LongRow& message) {
 }
 
 }  // namespace
+
+double GetSearchTargetRecall(const proto::Manifest& manifest) {
+  return std::max(manifest.calibration().target_recall(),
+                  GetTargetRecall(manifest.settings()));
+}
 
 EffortLevels GetEffortLevels(const proto::Manifest& manifest) {
   const proto::Calibration& calibration = manifest.calibration();

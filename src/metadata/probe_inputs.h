@@ -11,6 +11,10 @@
 
 namespace sivf {
 
+// Returns the target with which searches apply the calibrated levels. A lower
+// setting applies from its own calibration, since the levels would miss it.
+double GetSearchTargetRecall(const proto::Manifest& manifest);
+
 // The result refers to `manifest`.
 EffortLevels GetEffortLevels(const proto::Manifest& manifest);
 

@@ -46,6 +46,9 @@ std::vector<RowId> SelectNearDuplicates(std::span<const RowExcess> rows);
 struct CalibrationBatch {
   RowBatch queries;    // Has IDs only if they are stored rows.
   uint32_t max_k = 0;  // Replaces the first of kBucketKs that exceeds it.
+  // The effect of a level depends on the target, so a snapshot with another one
+  // aborts the batch.
+  double target_recall = 0;
   uint32_t typical_probe_count = 0;    // 0 if no batch has measured it yet.
   std::optional<ListPruning> pruning;  // That of the trials of the levels.
   // Unless empty, the batch measures only the losses of these settings.

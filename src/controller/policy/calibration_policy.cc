@@ -267,6 +267,7 @@ proto::Calibration MakeProvisionalCalibration(const proto::Manifest& manifest,
     pruning->cutoff_increase = kWidestPruning.cutoff_increase;
   }
   SetPruning(pruning, calibration);
+  calibration.set_target_recall(previous.target_recall());
   *calibration.mutable_center() = previous.center();
   calibration.set_central_distance(previous.central_distance());
   return calibration;
@@ -294,7 +295,6 @@ proto::Calibration MakeRetrainingCalibration(const proto::Manifest& manifest,
       EstimateLevels(manifest, previous.stored_row_levels(), list_count,
                      /*is_probed_separately=*/true);
   calibration.set_selected_shard_count(previous.selected_shard_count());
-  calibration.set_target_recall(previous.target_recall());
   calibration.set_summary_fingerprint(model.fingerprint());
   calibration.set_list_summaries(std::move(list_summaries));
   *calibration.mutable_previous() = previous;

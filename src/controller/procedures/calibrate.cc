@@ -87,11 +87,12 @@ CalibrationResult MeasureLevels(const Scope& scope,
   const double target_recall = GetTargetRecall(manifest.settings());
   std::optional<ListPruning> pruning;
   if (MeasuresPruning(GetMetric(manifest.settings()), row_count)) {
-    SIVF_CO_ASSIGN_OR_RETURN(pruning, co_await MeasurePruning(scope, rows));
+    SIVF_CO_ASSIGN_OR_RETURN(
+        pruning, co_await MeasurePruning(scope, rows, target_recall));
   }
-  SIVF_CO_ASSIGN_OR_RETURN(
-      CalibrationTrials trials,
-      co_await RunTrials(scope, rows, QueryType::kOrdinary, pruning));
+  SIVF_CO_ASSIGN_OR_RETURN(CalibrationTrials trials,
+                           co_await RunTrials(scope, rows, QueryType::kOrdinary,
+                                              target_recall, pruning));
   const std::vector<LevelTrial>& typical_trials = trials.GetTypicalTrials();
   if (typical_trials.size() < kMinCalibrationTrialCount) trials = {};
   FittedLevels fitted{
@@ -113,7 +114,8 @@ CalibrationResult MeasureLevels(const Scope& scope,
     if (std::ranges::min(fitted.central_levels) >= kAllListsLevel) break;
     SIVF_CO_ASSIGN_OR_RETURN(
         const CalibrationTrials central_trials,
-        co_await RunTrials(scope, means[index], QueryType::kCentral, pruning));
+        co_await RunTrials(scope, means[index], QueryType::kCentral,
+                           target_recall, pruning));
     std::ranges::transform(FitBucketLevels(central_trials, target_recall,
                                            row_count, QueryType::kCentral),
                            fitted.central_levels, fitted.central_levels.begin(),

@@ -216,10 +216,12 @@ Task<absl::StatusOr<std::vector<CalibrationTrials>>> RunTurn(
 
 Task<absl::StatusOr<ListPruning>> SelectPruning(const Scope& scope,
                                                 const RowBatch& rows,
+                                                double target_recall,
                                                 PruningCandidates candidates) {
   const size_t batch_count = std::min(CountBatches(rows), kPruningBatchCount);
   const size_t concurrency = ChooseBatchConcurrency(scope.term);
-  const CalibrationBatch prototype{.compared_prunings = candidates.settings};
+  const CalibrationBatch prototype{.target_recall = target_recall,
+                                   .compared_prunings = candidates.settings};
   CalibrationTrials trials;
   for (size_t first = 0; first < batch_count; first += concurrency) {
     SIVF_CO_ASSIGN_OR_RETURN(
@@ -231,8 +233,8 @@ Task<absl::StatusOr<ListPruning>> SelectPruning(const Scope& scope,
     for (const CalibrationTrials& batch : batches) trials.Append(batch);
   }
   const std::vector<double> losses = trials.ComputeMeanLosses();
-  const ListPruning pruning = candidates.SelectCheapest(
-      losses, 1 - GetTargetRecall(scope.term.GetManifest()->settings()));
+  const ListPruning pruning =
+      candidates.SelectCheapest(losses, 1 - target_recall);
   LogInfo(
       "collection %s: selected the list margin %g and the cutoff increase %g; "
       "the settings lose [%s] of the hits",
@@ -244,11 +246,12 @@ Task<absl::StatusOr<ListPruning>> SelectPruning(const Scope& scope,
 }  // namespace
 
 Task<absl::StatusOr<ListPruning>> MeasurePruning(const Scope& scope,
-                                                 const RowBatch& rows) {
-  SIVF_CO_ASSIGN_OR_RETURN(
-      const ListPruning pruning,
-      co_await SelectPruning(scope, rows, GetMarginCandidates()));
-  co_return co_await SelectPruning(scope, rows,
+                                                 const RowBatch& rows,
+                                                 double target_recall) {
+  SIVF_CO_ASSIGN_OR_RETURN(const ListPruning pruning,
+                           co_await SelectPruning(scope, rows, target_recall,
+                                                  GetMarginCandidates()));
+  co_return co_await SelectPruning(scope, rows, target_recall,
                                    GetCutoffCandidates(pruning.list_margin));
 }
 
@@ -260,18 +263,17 @@ Task<absl::StatusOr<RowBatch>> SampleStoredRows(const Scope& scope,
 
 Task<absl::StatusOr<CalibrationTrials>> RunTrials(
     const Scope& scope, const RowBatch& queries, QueryType type,
-    std::optional<ListPruning> pruning) {
+    double target_recall, std::optional<ListPruning> pruning) {
   const size_t batch_count = CountBatches(queries);
   const size_t concurrency = ChooseBatchConcurrency(scope.term);
-  const double target_recall =
-      GetTargetRecall(scope.term.GetManifest()->settings());
   const double permitted_miss = 1 - target_recall;
   CalibrationTrials trials;
   // It sets the depth of the rankings, which affects the recall. So the trials
   // use the count that later searches will have, as far as it is known.
   uint32_t typical_probe_count = 0;
   for (size_t first = 0; first < batch_count; first += concurrency) {
-    const CalibrationBatch prototype{.typical_probe_count = typical_probe_count,
+    const CalibrationBatch prototype{.target_recall = target_recall,
+                                     .typical_probe_count = typical_probe_count,
                                      .pruning = pruning};
     SIVF_CO_ASSIGN_OR_RETURN(
         const std::vector<CalibrationTrials> batches,

@@ -373,6 +373,13 @@ void HoldOutDuplicates(Metric metric, RowId id, std::span<const Hit> neighbors,
 Task<absl::StatusOr<CalibrationTrials>> RunCalibrationTrials(
     const SearchContext& context, ReadScope scope,
     const CalibrationBatch& batch) {
+  if (const double target_recall =
+          GetTargetRecall(scope.snapshot.manifest->settings());
+      target_recall != batch.target_recall) {
+    co_return absl::AbortedError(absl::StrFormat(
+        "target_recall changed from %g to %g during the calibration",
+        batch.target_recall, target_recall));
+  }
   scope.snapshot.tail = {};  // Any search finds its rows.
   BatchMeasurement measurement(context, scope, batch);
   CalibrationTrials trials;

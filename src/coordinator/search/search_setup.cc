@@ -30,9 +30,12 @@ bool MayPredictThresholds(const SearchContext& context,
 ProbeGoal CreateGoal(const proto::Manifest& manifest,
                      const SegmentLayout& layout,
                      const SearchOptions& options) {
+  const double target_recall = options.is_calibration
+                                   ? GetTargetRecall(manifest.settings())
+                                   : GetSearchTargetRecall(manifest);
   ProbeGoal goal{.k = options.k,
                  .has_filter = !options.compiled_filter.empty(),
-                 .permitted_miss = 1 - GetTargetRecall(manifest.settings())};
+                 .permitted_miss = 1 - target_recall};
   // A calibration must not depend on its predecessor.
   if (!options.is_calibration) {
     goal.typical_probe_count = manifest.calibration().probe_count();
