@@ -17,6 +17,9 @@
 **Fix.** The coordinator adds a CRC-32C of the request's IDs, vectors, attributes and filter to a command without a nonce. The session table uses it as the nonce, so another request gets 500 `UNKNOWN`.
 Sessions in which an earlier release may have applied such a write keep the old rule, since their retries would find no digest.
 
+**A regression.** The first digest followed the order of a row's attributes. A protobuf map has another order in each instance, so in an independent model-run test 50 of 60 identical gRPC retries got `UNKNOWN`.
+The digest now ignores the order of attributes, of a clause's operators and of added attribute types.
+
 **Cost.** One checksum per request without a nonce, not measured, and 9 bytes per entry. As with a nonce, a retry after more than 262,144 write requests gets `UNKNOWN`.
 
 **What remains.** Two copies that send *equal* requests, with a change of the row between them. The node then receives the same bytes as for a retry of the first, which must get 200 and must not be applied.

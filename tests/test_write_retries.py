@@ -1,5 +1,7 @@
 """A session tells a retry from another request with its number, and reports the first version."""
 
+import json
+
 import pytest
 
 from support.client import Collection, Json, Response
@@ -44,6 +46,24 @@ def test_write_without_nonce_is_acknowledged_only_for_the_applied_content(collec
                 assert response.status == 200
             else:
                 assert_refused(response)
+
+
+def test_retry_without_nonce_may_reorder_the_members_of_objects(collection: Collection):
+    collection.create(1, attributes=ATTRIBUTES)
+    values = {"price": 1, "stock": 2}
+    requests: list[tuple[str, str, Json]] = [
+        ("POST", "/upsert", {"rows": [ROW | {"attributes": values}]}),
+        ("POST", "/update", {"rows": [{"id": 1, "attributes": values}]}),
+        ("POST", "/delete", {"filter": {"field": "price", "lt": 5, "gt": 0}}),
+        ("PATCH", "", {"attributes": {"weight": "integer", "color": "keyword"}}),
+    ]
+    for method, suffix, fields in requests:
+        request = fields | collection.create_write_identity()
+        reversed_request = json.loads(
+            json.dumps(request), object_pairs_hook=lambda members: dict(reversed(members))
+        )
+        for body in (request, reversed_request):
+            collection.client.call(method, collection.path + suffix, body)
 
 
 def test_update_of_settings_without_nonce_is_acknowledged_only_if_applied(collection: Collection):

@@ -1,11 +1,14 @@
 #include "coordinator/content_digest.h"
 
+#include <algorithm>
 #include <array>
 #include <ranges>
 #include <span>
 #include <type_traits>
 #include <variant>
+#include <vector>
 
+#include "attributes/record.h"
 #include "base/bytes.h"
 #include "base/crc32c.h"
 #include "rpc/serialization.h"
@@ -43,8 +46,41 @@ class ContentDigest {
   void AddValue(const FilterExpression& filter) {
     AddValue(filter.kind);
     AddValue(filter.field);
-    AddValue(filter.comparisons);
+    AddUnorderedValues(filter.comparisons);
     AddValue(filter.operands);
+  }
+
+  void AddValue(const Attribute& attribute) {
+    AddValue(attribute.name);
+    AddValue(attribute.type);
+    AddValue(attribute.key);
+  }
+
+  void AddRecords(const std::vector<std::string>& records) {
+    AddValue(records.size());
+    std::vector<Attribute> attributes;
+    for (std::string_view record : records) {
+      attributes.clear();
+      while (const auto attribute = TakeAttribute(record)) {
+        attributes.push_back(*attribute);
+      }
+      AddUnorderedValues(attributes);
+    }
+  }
+
+  // For the members of a JSON object or a protobuf map, whose order can differ
+  // between the copies of a request.
+  template <typename T>
+  void AddUnorderedValues(const std::vector<T>& values) {
+    std::vector<uint32_t> checksums;
+    checksums.reserve(values.size());
+    for (const T& value : values) {
+      ContentDigest digest;
+      digest.AddValue(value);
+      checksums.push_back(digest.checksum_);
+    }
+    std::ranges::sort(checksums);
+    AddValue(checksums);
   }
 
   uint64_t GetNonzeroResult() const { return uint64_t{checksum_} + 1; }
@@ -62,10 +98,10 @@ uint64_t ComputeContentDigest(const proto::WriteRows& write,
   digest.AddValue(write.upsert_ids());
   digest.AddValue(write.delete_ids());
   digest.AddValue(vectors.values);
-  digest.AddValue(vectors.attribute_records);
+  digest.AddRecords(vectors.attribute_records);
   if (edit != nullptr) {
     digest.AddValue(edit->ids);
-    digest.AddValue(edit->patches);
+    digest.AddRecords(edit->patches);
     if (edit->filter.has_value()) digest.AddValue(*edit->filter);
   }
   return digest.GetNonzeroResult();
@@ -75,7 +111,13 @@ uint64_t ComputeContentDigest(proto::Command command) {
   // The coordinator derives these fields from the cluster's state.
   command.clear_alias_use();
   if (command.has_update_settings()) {
-    command.mutable_update_settings()->clear_restart_index();
+    proto::UpdateSettings& settings = *command.mutable_update_settings();
+    settings.clear_restart_index();
+    auto& fields = *settings.mutable_added_attributes();
+    std::sort(fields.pointer_begin(), fields.pointer_end(),
+              [](const auto* left, const auto* right) {
+                return left->name() < right->name();
+              });
   } else {
     command.mutable_submit_job()->mutable_job()->clear_alias();
   }
