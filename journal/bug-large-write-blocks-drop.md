@@ -25,4 +25,4 @@ The next leader lacks the entry. Its proposer sends it again, and now gets 429.
 
 **Cost.** One election, during which reads continue. Without etcd there is none, so the leader then stays.
 
-**Tests.** `ReplicatedLogTest.DropsAnEntryThatExceedsTheSpaceOfAQuorum` and `tests/test_drop_on_full_disks.py`. The log's simulation has small batches, so its full disks take this path too.
+**Tests.** `ReplicatedLogTest.DropsAnEntryThatExceedsTheSpaceOfAQuorum` and `tests/test_drop_on_full_disks.py`. The log's random faults reached the resignation in none of 100 seeds, so `DiscardsNoCommittedEntryWhileDisksAreFull` fills most disks among them.

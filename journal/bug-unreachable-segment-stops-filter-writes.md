@@ -17,6 +17,8 @@ An overlay that is over 256 updates by filter behind merges every 16 of them int
 
 **Cost.** A returning holder evaluates the whole backlog before it answers a filtered read of that segment, and writes by filter get 429 until the fold.
 
+**Measured.** Five local nodes had 200,000 rows, and two holders were killed. 2,000 writes by filter took 34 s, with brief refusals while the other segments were folded. A filtered count succeeded 1.3 s after the restart, and all counts equalled a model. One run.
+
 **Open.** The history is still bounded, at 64 MB or by the memory budget, as that of upserts and deletes is. `tests/known_bugs/test_edit_limits.py` now reaches that limit.
 
 **Tests.** `UnreachableSegmentTest` and `OverlayCacheTest.ServesEveryIndexOfALongBacklogOfWritesByFilter`.

@@ -35,6 +35,23 @@ class DirectedFaultRun : public FaultRun {
     HealAndCheck();
   }
 
+  // Leaders resign and replicas discard unsynced entries only while most disks
+  // are full.
+  void RunWithFullDisks() {
+    StartRequest();
+    for (size_t i = 0; i < kFaultCount; ++i) {
+      for (const size_t node : GetCurrentNodes()) {
+        const bool is_full = i % 2 == 1 && random_.GenerateBool(0.7);
+        if (is_full) Trace("fill the disk of", node);
+        cluster_.GetFileSystem(node).SetDiskFull(is_full);
+      }
+      RunForRandomDuration();
+      if (random_.GenerateBool(0.4)) InjectFault();
+      cluster_.RunFor(random_.GenerateDuration({0ms, 1500ms}));
+    }
+    HealAndCheck();
+  }
+
   // After each replacement, the former process and one replica are cut off from
   // the new process and the other replica, and both sides get requests.
   void RunWithReplacedProcesses() {
@@ -225,6 +242,14 @@ TEST_P(LogSimulationTest, FencesDeposedLeadersUnderRandomFaults) {
   RunSeeds(
       /*default_count=*/500, GetParam(), [&](uint64_t seed, bool is_verbose) {
         DirectedFaultRun(seed, is_verbose, coverage).RunWithResumedLeaders();
+      });
+}
+
+TEST_P(LogSimulationTest, DiscardsNoCommittedEntryWhileDisksAreFull) {
+  Coverage coverage;
+  RunSeeds(
+      /*default_count=*/200, GetParam(), [&](uint64_t seed, bool is_verbose) {
+        DirectedFaultRun(seed, is_verbose, coverage).RunWithFullDisks();
       });
 }
 
