@@ -10,6 +10,9 @@ We had adapted the levels to a higher target, and assumed that a lower one needs
 **Fix.** Searches keep the calibrated target until the calibration of a lower one. A batch of trials names its calibration's target, and a snapshot with another one aborts it.
 The estimated levels of a new model now keep their target too, so a change during a retraining adapts them.
 
+The first version left the audits with the setting. A model-run test of it showed that they then lowered a level under the old target, and that this level had a recall@1 of 0.78 to 0.84 from the calibration's commit.
+Audits now use the searches' target, so that commit discards them.
+
 Comparing the target before and after each batch on the controller would have missed two changes within one batch.
 
 **Cost.** A lower target saves time only from its calibration. A change during a calibration repeats it, after some seconds of retries.

@@ -72,7 +72,7 @@ EffortLevels GetEffortLevels(const proto::Manifest& manifest) {
       .uncalibrated_level = ConvertMargins(calibration),
       .target_halving_count = CountTargetHalvings(manifest)};
   if (audited.fingerprint() == manifest.current_fingerprint() &&
-      audited.target_recall() == GetTargetRecall(manifest.settings())) {
+      audited.target_recall() == GetSearchTargetRecall(manifest)) {
     levels.is_audited = ViewField(audited.is_audited());
   }
   return levels;

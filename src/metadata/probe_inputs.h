@@ -11,7 +11,7 @@
 
 namespace sivf {
 
-// Returns the target with which searches apply the calibrated levels. A lower
+// Returns the target with which searches and audits apply the levels. A lower
 // setting applies from its own calibration, since the levels would miss it.
 double GetSearchTargetRecall(const proto::Manifest& manifest);
 

@@ -2,7 +2,7 @@
 
 #pragma once
 
-#include "metadata/manifest.h"
+#include "metadata/probe_inputs.h"
 #include "rpc/rpc.h"
 #include "sivf/recall.pb.h"
 
@@ -16,7 +16,7 @@ inline proto::RecallConditions GetRecallConditions(
     const proto::Manifest& manifest) {
   proto::RecallConditions conditions;
   conditions.set_fingerprint(manifest.current_fingerprint());
-  conditions.set_target_recall(GetTargetRecall(manifest.settings()));
+  conditions.set_target_recall(GetSearchTargetRecall(manifest));
   return conditions;
 }
 

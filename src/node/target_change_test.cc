@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "metadata/manifest.h"
+#include "metadata/recall_methods.h"
 #include "node/maintained_collection.h"
 
 namespace sivf {
@@ -29,6 +29,11 @@ class TargetChange {
 
   double GetCalibratedTarget() {
     return collection_.GetManifest().calibration().target_recall();
+  }
+
+  // Audits under other conditions are discarded.
+  double GetAuditedTarget() {
+    return GetRecallConditions(collection_.GetManifest()).target_recall();
   }
 
   void RunFor(Duration duration) {
@@ -69,8 +74,10 @@ TEST(TargetChangeTest, LowerTargetAppliesFromItsCalibration) {
   test.SetTarget(0.7);
   EXPECT_EQ(test.CountProbes(), probe_count);
   ASSERT_EQ(test.GetCalibratedTarget(), 0.99);
+  EXPECT_EQ(test.GetAuditedTarget(), 0.99);
   test.WaitForLevels();
   EXPECT_LT(test.CountProbes(), probe_count);
+  EXPECT_EQ(test.GetAuditedTarget(), 0.7);
 }
 
 TEST(TargetChangeTest, CalibrationUsesNoTrialOfAnotherTarget) {

@@ -203,7 +203,7 @@ Task<> RecallSampler::AuditQuery(Collection& collection, SampledQuery query,
   SearchAudit audit(searcher, std::move(query.vector), query.options,
                     query.hit_options);
   const uint32_t class_index = sample.class_index();
-  const double permitted_miss = 1 - GetTargetRecall(manifest.settings());
+  const double permitted_miss = 1 - GetSearchTargetRecall(manifest);
   absl::Status status = co_await audit.RepeatSearch();
   Duration work = TakeWork(searcher);
   if (status.ok()) {
