@@ -365,6 +365,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [resumed-import-reports-hidden-rows](bug-resumed-import-reports-hidden-rows.md),
 [shards-differ-in-word-order](bug-shards-differ-in-word-order.md),
 [single-snapshot-after-import-part](bug-single-snapshot-after-import-part.md),
+[spill-skips-replay-check](bug-spill-skips-replay-check.md),
 [updates-fail-long-import](bug-updates-fail-long-import.md),
 [tensor-column-is-passed-over](bug-tensor-column-is-passed-over.md),
 [uploading-imports-block-jobs](bug-uploading-imports-block-jobs.md)

@@ -1,8 +1,11 @@
 """Imports that outlast the edit history."""
 
+import time
+
 import numpy as np
 
-from support.attributes import MirroredCollection
+from support.attributes import MirroredCollection, encode_part
+from support.waiting import wait_until
 from test_catalog_writes import assert_attributes_equal_model, commit_import
 
 # The edit history holds 256 of them for an import.
@@ -33,3 +36,21 @@ def test_import_receives_more_updates_by_filter_than_the_history_holds(collectio
     assert (
         collection.post("count", filter={"field": "stage", "eq": UPDATE_COUNT})["row_count"] == 10
     )
+
+
+def test_later_rows_are_refused_once_all_ambiguous_edits_are_in_a_file(start_cluster):
+    cluster = start_cluster()
+    collection = cluster.get_collection("items")
+    collection.create(1, attributes={"stage": "integer"})
+    job_id = collection.post("imports")["job_id"]
+    collection.post("delete", filter={"field": "stage", "eq": 0})
+    # The last of them starts the spill, which leaves the edit history empty.
+    for _ in range(256):
+        collection.post("update", filter={"field": "stage", "eq": 1}, attributes={"stage": 0})
+    wait_until(lambda: cluster.list_files("n*/files/*/*.record"), "the edits are spilled")
+
+    # No call tells when the spill is committed.
+    part = encode_part(*generate_rows([3], stage=0))
+    for _ in range(10):
+        assert collection.client.send("PUT", f"/v1/jobs/{job_id}/parts/0", part).status == 409
+        time.sleep(0.1)

@@ -311,7 +311,7 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
                           raised_schema);
       }));
   if (const Snapshot snapshot = job.collection->GetLatestSnapshot();
-      !addition.has_centroids() && !snapshot.edits.IsEmpty()) {
+      !addition.has_centroids()) {
     SIVF_CO_RETURN_IF_ERROR(
         co_await RunOn(context_.loop, context_.disk_executor, [&] {
           const proto::Job* import = FindJob(*snapshot.manifest, job.job_id);
