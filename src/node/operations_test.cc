@@ -327,8 +327,15 @@ TEST_P(StaleReplicaTest, RecoveryWithoutAnyReplicaKeepsIntactSegments) {
 
 TEST_P(OperationsTest, HoldersRecordTheHistoryOfASegmentBeforeItsCommit) {
   const CollectionId id = collection_.GetCollection().GetId();
-  collection_.DeleteRows(0, 100);
-  ASSERT_OK(collection_.Compact(/*is_full=*/true));
+  const auto get_last_segment_id = [&] {
+    return collection_.GetManifest().last_segment_id();
+  };
+  const SegmentId earlier_id = get_last_segment_id();
+  collection_.UpsertRows(kRowCount, 10);
+  ASSERT_OK(
+      collection_.Call(&Service::StartCompaction, kName, /*is_full=*/false));
+  ASSERT_TRUE(nodes_.RunUntil(
+      [&] { return get_last_segment_id() > earlier_id; }, 1min));
   for (const proto::SegmentInfo& segment :
        collection_.GetManifest().segments()) {
     for (const NodeId& node_id : segment.node_ids()) {
