@@ -336,7 +336,8 @@ def test_repetition_after_a_change_of_a_file_mode_keeps_the_rank(
     products.delete([1])
     Path("rows.parquet").chmod(0o400)
     options = ImportOptions(state_file=Path("state"))
-    import_dataset(client, name, open_dataset("rows.parquet"), options)
+    with pytest.raises(sivf.InvalidArgumentError, match="row 1 was changed or deleted"):
+        import_dataset(client, name, open_dataset("rows.parquet"), options)
     assert list(read_rows(products)) == [0, 2]
     assert "uploading" not in {job["state"] for job in client.list_jobs(name)}
 
@@ -362,16 +363,22 @@ def test_repetition_after_an_interruption_before_the_upload_keeps_the_rank(
         import_dataset(client, name, open_rows, options)
     products.delete([1])
     if change == "new_file":
-        os.utime("rows.parquet", ns=(time.time_ns(), time.time_ns()))
+        # The file system's clock can lag, and a replacement can have an old modification time.
+        time.sleep(0.05)
+        os.utime("rows.parquet", ns=(0, 0))
     options = ImportOptions(state_file=Path("state"))
 
     if change == "failed_job":
         collection.client.call("DELETE", f"/v1/jobs/{client.list_jobs(name)[-1]['job_id']}")
         with pytest.raises(sivf.InvalidArgumentError, match="would undo"):
             import_dataset(client, name, open_dataset("rows.parquet"), options)
-    else:
+    elif change == "new_file":
         import_dataset(client, name, open_dataset("rows.parquet"), options)
-        assert list(read_rows(products)) == ([0, 1, 2] if change == "new_file" else [0, 2])
+        assert list(read_rows(products)) == [0, 1, 2]
+    else:
+        with pytest.raises(sivf.InvalidArgumentError, match="row 1 was changed or deleted"):
+            import_dataset(client, name, open_dataset("rows.parquet"), options)
+        assert list(read_rows(products)) == [0, 2]
     assert "uploading" not in {job["state"] for job in client.list_jobs(name)}
 
 

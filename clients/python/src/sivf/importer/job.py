@@ -180,7 +180,7 @@ class _ReservedJob:
         self._state_file = state_file
         self._start_time_ns = time.time_ns()
         self._job_id: str | None = None
-        self._is_outdated = False  # The reserved job has parts of an earlier run.
+        self.has_inherited_rank = False
         self.is_saved = False
         self.input_digest = ""
 
@@ -194,14 +194,14 @@ class _ReservedJob:
     def inherit_rank(self, job_id: str) -> None:
         """Makes `take` replace the job of an earlier run, and undo no write since that began."""
         self.close()
-        self._job_id, self._is_outdated = job_id, True
+        self._job_id, self.has_inherited_rank = job_id, True
         self.save_job_id()
 
     def take(self, requires_empty: bool) -> str:
         """Returns a job that undoes no write since `reserve`. It stays open only if released."""
         if self._job_id is None:
             self._job_id = self._create_job(require_unwritten=True, require_empty=requires_empty)
-        elif requires_empty or self._is_outdated:
+        elif requires_empty or self.has_inherited_rank:
             earlier_id = self._job_id
             self._job_id = self._create_job(
                 require_unwritten=False, require_empty=requires_empty, rank_job_id=earlier_id
@@ -345,7 +345,7 @@ class _Importer:
                 error.add_note(self._cancel_job(state))
             raise
         # The job ranks below every write since the interrupted run, which may hide all its rows.
-        if is_resumed and not self._is_published(state):
+        if (is_resumed or self._job.has_inherited_rank) and not self._is_published(state):
             raise NotFoundError(f"collection {self._name} was dropped after the import")
         _delete_state(self._options.state_file)
 
@@ -377,7 +377,8 @@ class _Importer:
 
     def _are_files_older(self, state: _State) -> bool:
         versions = [version for shard in self._dataset.shards for version in shard.versions]
-        return all(version.modification_time_ns <= state.start_time_ns for version in versions)
+        # A file that replaces another can have any modification time.
+        return all(version.status_change_time_ns <= state.start_time_ns for version in versions)
 
     def _resume_job(self, state: _State, job_state: str | None, digest: str) -> bool:
         """Returns whether the job of `state` continues. An outdated one is cancelled."""
