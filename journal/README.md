@@ -626,6 +626,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [overwrites-exceed-memory-budget](bug-overwrites-exceed-memory-budget.md),
 [probes-refused-at-connection-limit](bug-probes-refused-at-connection-limit.md),
 [refused-channel-stays-refused](bug-refused-channel-stays-refused.md),
+[recall-measurement-blocks-searches](bug-recall-measurement-blocks-searches.md),
 [retraining-overloads-searches](bug-retraining-overloads-searches.md),
 [search-memory-ignores-attributes](bug-search-memory-ignores-attributes.md),
 [search-waits-behind-large-bodies](bug-search-waits-behind-large-bodies.md),

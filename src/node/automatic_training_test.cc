@@ -1,6 +1,7 @@
 // Automatic retraining of a model whose rows were all equal.
 
 #include <algorithm>
+#include <string>
 
 #include "base/logging.h"
 #include "node/maintained_collection.h"
@@ -38,7 +39,15 @@ TEST_F(AutomaticTrainingTest, RowsFlushedDuringATrainingAreNewerThanItsModel) {
   nodes.RunFor(2s);
   nodes.GetExecutorDelays().background = {};
 
-  collection_.UpsertRows(kRowCount, kRowCount + 1000);
+  const std::string fingerprint =
+      collection_.GetManifest().current_fingerprint();
+  collection_.UpsertRows(kRowCount, 3 * kRowCount / 2);
+  ASSERT_TRUE(collection_.WaitForManifest(
+      [](const proto::Manifest& manifest) {
+        return manifest.added_row_count() > 2 * kRowCount;
+      },
+      1min));
+  ASSERT_EQ(collection_.GetManifest().current_fingerprint(), fingerprint);
   ASSERT_OK(collection_.WaitForJob(job_id));
 
   EXPECT_TRUE(collection_.WaitForManifest(

@@ -10,10 +10,12 @@ namespace {
 constexpr size_t kRowCount = 2000;
 
 // Returns a collection with segments, deleted rows and a tail.
-std::unique_ptr<MaintainedCollection> CreateCollection(Duration step_work) {
-  auto collection =
-      std::make_unique<MaintainedCollection>(MaintainedCollection::Options{
-          .segment_rows = 100, .recall_step_work = step_work});
+std::unique_ptr<MaintainedCollection> CreateCollection(
+    Duration step_work, WorkerOptions worker = {}) {
+  auto collection = std::make_unique<MaintainedCollection>(
+      MaintainedCollection::Options{.segment_rows = 100,
+                                    .recall_step_work = step_work,
+                                    .worker = worker});
   EXPECT_OK(collection->WaitForJob(
       collection->StartImport({collection->GenerateRows(0, kRowCount)})));
   collection->DeleteRows(0, 300);
@@ -49,6 +51,17 @@ TEST(LongMeasurementTest, RecallInManySlowStepsEqualsThatOfOneStep) {
   EXPECT_EQ(result.min_recall, expected.min_recall);
 }
 
+TEST(LongMeasurementTest, BruteForceScansRunOnTheBackgroundThreads) {
+  const auto collection = CreateCollection(
+      kMeasurementStepWork, {.min_background_calibration_row_count = 0});
+  collection->GetNodes().GetExecutorDelays().background = {2s, 2s};
+  const MonotonicTime start_time = GetTime(*collection);
+
+  ASSERT_OK(MeasureRecall(*collection));
+
+  EXPECT_GE(GetTime(*collection) - start_time, 2s);
+}
+
 TEST(LongMeasurementTest, CalibrationBatchOutlastsTheTimeoutOfASearch) {
   const auto collection = CreateCollection(kMeasurementStepWork);
   SimulatedNodes& nodes = collection->GetNodes();
@@ -61,7 +74,10 @@ TEST(LongMeasurementTest, CalibrationBatchOutlastsTheTimeoutOfASearch) {
       client,
       coordinator.MeasureCalibrationTrials(
           nodes.GetNode(client).GetRegistry().GetCollections().begin()->second,
-          {.queries = collection->GenerateRows(0, 16), .max_k = kTypicalK})));
+          {.queries = collection->GenerateRows(0, 16),
+           .max_k = kTypicalK,
+           .target_recall =
+               GetTargetRecall(collection->GetManifest().settings())})));
 
   EXPECT_GT(GetTime(*collection) - start_time, kMaxSearchTimeout);
 }

@@ -1,5 +1,7 @@
 // The work of searches while a retraining has segments of two models.
 
+#include <gtest/gtest-spi.h>
+
 #include <algorithm>
 #include <set>
 #include <string>
@@ -101,6 +103,15 @@ TEST_F(RetrainingSearchTest, OldModelIsNotProbedAsFarAsOneOfMoreLists) {
   ASSERT_OK(collection_.WaitForJob(job_id));
   EXPECT_FALSE(collection_.GetManifest().calibration().has_previous());
   EXPECT_GE(MeasureSearches().recall, 0.95);
+}
+
+// A known issue: each model has its own ranking, and its own requests.
+TEST_F(RetrainingSearchTest, CoordinatorRanksTheListsOnce) {
+  EXPECT_EQ(Search(false).front().stats.routing_count, 1);
+  ASSERT_OK(StartRetraining(/*list_count=*/100));
+  ASSERT_TRUE(WaitForOldRowShare(0.5));
+  const auto routing_count = Search(false).front().stats.routing_count;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(routing_count, 1), "routing_count");
 }
 
 TEST_F(RetrainingSearchTest, NoCalibrationIsFittedOnTwoModels) {

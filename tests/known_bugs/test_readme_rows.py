@@ -25,6 +25,10 @@ CPP_TESTS = {
         "src/node/recovery_fence_test.cc",
         "FenceOfACloneStopsNoLogOnAnEmptiedStore",
     ),
+    "A retraining doubles the coordinators' work per search": (
+        "src/node/retraining_search_test.cc",
+        "CoordinatorRanksTheListsOnce",
+    ),
     "A batch's scan of fresh rows takes 7 MB": (
         "src/tail/tail_memory_test.cc",
         "ScratchMemoryDoesNotGrowWithRowCount",

@@ -220,8 +220,11 @@ TrialSearcher::Results<SearchResult> TrialSearcher::SearchInSteps(
 
 TrialSearcher::Results<SearchResult> TrialSearcher::SearchAllRows(
     std::vector<QueryInput> inputs, uint32_t k) {
-  const SearchOptions options{
-      .k = k, .probe_count = kMaxListCount, .is_exact = true};
+  // Like a calibration's, these scans must not occupy the query threads.
+  const SearchOptions options{.k = k,
+                              .probe_count = kMaxListCount,
+                              .is_exact = true,
+                              .is_calibration = true};
   const auto slices = co_await RunOn(context_.loop, context_.executor, [&] {
     return SplitSegments(*scope_.snapshot.manifest, inputs.size(), step_work_);
   });
