@@ -4,7 +4,7 @@
 
 **Cause.** Its brute-force scans ran on the query threads of all workers, in steps of seconds.
 
-**Fix.** They run on the background threads from 100,000 rows, as a calibration's do. In the same phase of the same retraining, 3,128 searches were then refused, while the workers also built segments.
+**Fix.** They run on the background threads from 100,000 rows, as a calibration's do. In the same phase of the same retraining, 3,128 searches were then refused, while the workers also built segments. With one model left, none was.
 
 **Cost.** The measurement took 68 s instead of 33.
 
