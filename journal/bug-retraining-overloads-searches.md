@@ -20,10 +20,13 @@ Deciding separately is sound because a model's recall does not depend on which o
   With the holders aligned too, it had 22 to 23. So the alignment gains much less on 768 dimensions than on the test's 6.
 - **Pacing every remote read.** A few partitioning tasks read a whole segment from a peer. Each then took 25 s or more, and delayed its step. Those reads burden only two machines, so they are not paced.
 
+- **Selecting the targets of an unrouted round by the ranks of both models.** A model-run test of this fix found that 10 of 48 searches with `routing: per_segment` got 503. A further round had lists of only one model,
+  and the other model's workers got a request without a query, which they refused until the deadline. A batch hid that. Each group now counts only its own model's ranks (`WorkersRouteSingleQueries`).
+
 ## Costs
 
 - Beside searches, a step of the first pass took about 70 s instead of 42. Imports, merges and shuffles are paced too. Flushes, repairs and tasks in the second half of their timeout are not.
-- While both models have rows, a coordinator ranks two sets of centroids, and sends a request per model and worker. That doubles its CPU time.
+- While both models have rows, a coordinator ranks two sets of centroids, and sends a request per model and worker. That doubles its CPU time, and [p99 more than doubles](maintenance-beside-searches.md#the-second-run).
 - The manifest has two calibrations until the retraining ends.
 
 ## Not covered

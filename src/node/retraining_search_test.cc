@@ -105,6 +105,18 @@ TEST_F(RetrainingSearchTest, OldModelIsNotProbedAsFarAsOneOfMoreLists) {
   EXPECT_GE(MeasureSearches().recall, 0.95);
 }
 
+// A further round of a single query often has lists of only one model.
+TEST_F(RetrainingSearchTest, WorkersRouteSingleQueries) {
+  ASSERT_OK(StartRetraining(/*list_count=*/272));
+  ASSERT_TRUE(WaitForOldRowShare(0.5));
+  for (size_t i = 0; i < kQueryCount; ++i) {
+    ASSERT_OK(collection_.GetNodes().Search(
+        collection_.GetClientIndex(), kName,
+        queries_.GetVectors().GetRows(i, 1),
+        {.k = kK, .force_per_segment_routing = true}));
+  }
+}
+
 // A known issue: each model has its own ranking, and its own requests.
 TEST_F(RetrainingSearchTest, CoordinatorRanksTheListsOnce) {
   EXPECT_EQ(Search(false).front().stats.routing_count, 1);

@@ -23,12 +23,17 @@ std::vector<double> EstimateGroupRowCounts(const ScanRound& round,
   const SegmentLayout& layout = round.setup.layout;
   std::vector<double> row_counts(layout.GetGroups().size());
   if (!HasRoutedLists(round.step)) {
-    double list_count = 0;
-    for (const QueryPlan* plan : plans)
-      list_count += plan->GetRange().GetSize();
+    std::vector<double> list_counts(layout.GetModelRowCounts().size());
+    for (const QueryPlan* plan : plans) {
+      for (size_t model = 0; model < list_counts.size(); ++model) {
+        list_counts[model] += plan->GetModelRange(model).GetSize();
+      }
+    }
     for (size_t i = 0; i < row_counts.size(); ++i) {
-      row_counts[i] = list_count / layout.GetMaxListCount() *
-                      static_cast<double>(layout.GetGroups()[i].row_count);
+      const SegmentGroup& group = layout.GetGroups()[i];
+      row_counts[i] = list_counts[group.model_index] /
+                      layout.GetMaxListCount() *
+                      static_cast<double>(group.row_count);
     }
     return row_counts;
   }
@@ -64,10 +69,17 @@ ReadTargets SelectTargets(const ScanRound& round,
   return targets;
 }
 
+bool ReadsModel(const QueryPlan& plan, uint32_t model_index) {
+  return plan.GetModelRange(model_index).end > 0;
+}
+
 // Returns whether `plan` reads `segment` in `round`.
 bool ReadsSegment(const ScanRound& round, const QueryPlan& plan,
                   const proto::SegmentInfo& segment) {
-  if (!HasRoutedLists(round.step)) return true;
+  if (!HasRoutedLists(round.step)) {
+    return ReadsModel(plan,
+                      round.setup.layout.FindModelIndex(segment.fingerprint()));
+  }
   const auto [begin, end] = round.setup.layout.FindIntervals(segment);
   return std::ranges::any_of(plan.GetLists(), [&](const ProbedList& list) {
     return begin <= list.interval_index && list.interval_index < end;
@@ -273,7 +285,7 @@ void RoundQueries::FillRequest(const ReadTargets& targets,
       }
       if (list_count == begin) continue;
       scan.add_list_counts(list_count - begin);
-    } else if (queries_[index].plan->GetModelRange(model_index).end == 0) {
+    } else if (!ReadsModel(*queries_[index].plan, model_index)) {
       continue;
     }
     scan.add_max_keys(queries_[index].max_key);

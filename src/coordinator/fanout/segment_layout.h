@@ -63,6 +63,8 @@ class SegmentLayout {
   const std::map<std::string, uint64_t>& GetModelRowCounts() const {
     return model_row_counts_;
   }
+  // Returns the index of a segment's `fingerprint` in GetModelRowCounts.
+  uint32_t FindModelIndex(const std::string& fingerprint) const;
   // Returns null if no segment with `fingerprint` has long rows.
   const LongRowSummary* FindLongRows(const std::string& fingerprint) const;
   size_t GetWorkerCount() const { return worker_count_; }
@@ -95,7 +97,6 @@ class SegmentLayout {
     bool has_long_rows = false;
   };
 
-  uint32_t FindModelIndex(const std::string& fingerprint) const;
   void RecordSegments(const SegmentLayout* previous);
   void SummarizeGroups();
   void NumberIntervals();
