@@ -22,25 +22,18 @@ the last intact disk from being recovered.
 A clone has the same ID, and is still left to the confirmation of each change.
 
 **Tests.** In `CatalogRecoveryTest`: `NewClusterAcceptsNoDirectoryOfAnotherOne`, `EmptiedStoreAcceptsNoDirectoryOfAnotherCluster`, `TwoNodesOfAnotherClusterAddNoCollection`,
-`ClusterReturnsAfterEmptyNodesHaveStartedFirst`, `EmptyNodesAwaitARegisteredDirectoryOfACluster`.
+`ClusterReturnsAfterEmptyNodesHaveStartedFirst`, `EmptyNodesAwaitARegisteredDirectoryOfACluster`. `ForeignDirectoryBesideEmptyOnesAddsNoCollection` is expected to fail.
 
-## Second fix: a single directory
+## A second fix, which was undone
 
-The first remainder takes one mistake, such as a leftover volume in a new cluster. It equals the last intact disk, but that history has lost three states: etcd and two disks.
-It needs an operator in any case, since one replica serves no log without `sivf node recover`. So the earlier objection was wrong: waiting costs a step, not the data.
+`2f5b3f29` let an etcd without an ID accept a directory only beside a second one of its cluster. That refused a leftover volume in a new cluster.
+But such a volume equals the last intact disk, so the documented forced recovery from one directory then needed `trust-catalog`. Five tests had to write that file, and an earlier reproduction of a data loss no longer ran.
+The bug deletes nothing, while the fix added a step to a released recovery procedure, and still accepted two foreign directories.
 
-**Fix.** An etcd without an ID accepts a directory only if a second node has registered with its ID, or if a node's own file names the process that saved it. Empty nodes no longer count.
-The second condition covers the first collection of a cluster: nodes that have not saved it have no ID yet, and one loss of etcd must not need an operator.
-
-| Rejected | Reason |
+| Also rejected | Reason |
 |---|---|
 | A configured cluster ID | It protects nobody by default. |
 | Compare the etcd endpoints, or the CA, with those in the directory | A new cluster in the same namespace has the same endpoints, and a recovery may use new ones. |
 
-**Cost.** The last intact directory on an empty etcd needs `trust-catalog`. Four simulated tests of that history and `test_returning_nodes_do_not_drop_the_recovered_collection` now write this file; their assertions are unchanged.
-The script `returning_nodes_drop_recovered_collection.py`, of which the last is the port, needs it too.
-
-**Why two directories remain.** Take a cluster whose etcd is emptied while its nodes are stopped. That is one loss, so any two of its nodes must restore the catalog without an operator,
-also beside new nodes with empty directories. Calling that etcd and those new nodes "a new cluster" changes no byte of any disk or message. Only the operator's intention differs.
-
-**Tests.** `ForeignDirectoryBesideEmptyOnesAddsNoCollection` and `OnlyDirectoryWithTheFirstCollectionRestoresIt`. `TwoForeignDirectoriesAddNoCollectionToANewCluster` is expected to fail.
+**No rule refuses two directories.** An etcd that is emptied while its nodes are stopped is one loss, so any two of those nodes must restore the catalog without an operator, also beside new, empty nodes.
+Calling that etcd and those nodes a new cluster changes no byte of any disk or message.

@@ -190,7 +190,7 @@ A new cluster draws a random ID, which etcd and each `catalog` file with a colle
 
 | etcd has | It accepts the ID if |
 |---|---|
-| No ID | A second node has registered with that ID, or [has known this one](bug-empty-etcd-accepts-foreign-catalog.md#second-fix-a-single-directory), and more nodes have that ID than others |
+| No ID | A second node has registered with that ID or with none, and more nodes have that ID than others |
 | Another ID, but no collection and no drop | Two nodes have registered with that ID, and more than with others |
 | Another ID, and a collection or a drop | Never |
 

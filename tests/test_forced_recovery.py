@@ -151,7 +151,6 @@ def test_returning_nodes_do_not_drop_the_recovered_collection(hosts):
     upsert_row(abandoned, 2)
     hosts.kill_hosts(*HOST_INDEXES)
     hosts.remove_directories("etcd0", "etcd1", "etcd2")
-    (hosts.directory / "n2/trust-catalog").touch()
 
     with hosts.run_members(*HOST_INDEXES), hosts.run_process("n2"), run_new_node(hosts, 2):
         recover_cluster(survivor.client)

@@ -194,8 +194,7 @@ absl::Status Catalog::CheckClusterIdIsRestored() const {
     if (member.registration.cluster_id() == 0 || !member.MayRun()) continue;
     return absl::UnavailableError(absl::StrFormat(
         "etcd's catalog may lack collections that %s would restore; start "
-        "more nodes of its cluster, restart it with the file trust-catalog in "
-        "its directory, or stop it and run `sivf node remove %s`",
+        "more nodes of its cluster, or stop it and run `sivf node remove %s`",
         node_id, node_id));
   }
   return absl::OkStatus();

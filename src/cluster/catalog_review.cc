@@ -88,7 +88,7 @@ CatalogReview::Verdict CatalogReview::Evaluate(const proto::CatalogFile& file,
     return std::ranges::count(copy.members(), node_id_,
                               &proto::NodeRegistration::node_id) > 0;
   };
-  // The last copy of a change must be able to restore an empty store.
+  // The last intact disk must be able to restore an empty store.
   is_loss_confirmed_ |=
       CountNodes(awaits_this_node) > 1 ||
       (current.collections().empty() && current.dropped_ids().ranges().empty());
@@ -165,22 +165,22 @@ absl::Status CatalogReview::CheckClusterId(uint64_t cluster_id,
   if (stored.cluster_id == cluster_id) return absl::OkStatus();
   size_t own_count = 1;
   size_t foreign_count = 0;
+  size_t empty_count = 0;
   for (const auto& [id, member] : stored.view.members) {
     if (id == node_id_) continue;
     const uint64_t other_id = member.registration.cluster_id();
     own_count += other_id == cluster_id ? 1 : 0;
+    empty_count += other_id == 0 ? 1 : 0;
     foreign_count += other_id != 0 && other_id != cluster_id ? 1 : 0;
   }
   if (stored.cluster_id == 0) {
-    // A single directory beside empty ones may be of any cluster. A node that
-    // missed the first creation has no ID either, but has known this one.
-    if (own_count > foreign_count && (own_count > 1 || IsCopyAuthentic())) {
+    // The last intact disk must be able to restore its cluster on empty ones.
+    if (own_count > foreign_count && own_count + empty_count > 1) {
       return absl::OkStatus();
     }
     return absl::FailedPreconditionError(absl::StrFormat(
         "etcd has no cluster ID, and %d nodes have registered with this "
-        "directory's, %016x, and %d with another; expected more of %.200s, "
-        "or the file trust-catalog in this directory",
+        "directory's, %016x, and %d with another; expected more of %.200s",
         own_count, cluster_id, foreign_count, absl::StrJoin(peer_ids_, ", ")));
   }
   // Empty nodes that start first on an emptied store form a new cluster.

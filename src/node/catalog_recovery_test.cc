@@ -75,13 +75,6 @@ class CatalogRecoveryTest : public testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(nodes_.WaitUntilReady());
   }
 
-  // Requires that the node is stopped.
-  void WriteTrustFile(size_t node_index) {
-    MemoryFileSystem::Image disk = nodes_.GetFileSystem(node_index).SaveImage();
-    disk["/data/trust-catalog"] = "";
-    nodes_.GetFileSystem(node_index).RestoreImage(disk);
-  }
-
   std::vector<std::string> ListLogDirectories(size_t node_index) {
     std::vector<std::string> names =
         nodes_.GetFileSystem(node_index).ListDirectory("/data/logs").value();
@@ -306,7 +299,6 @@ TEST_P(CatalogRecoveryTest, DoesNotStartAnEmptyLogOnTwoEmptyReplicas) {
   nodes_.RunFor(5s);
   EXPECT_FALSE(CountRows(1, "items").ok());
 
-  WriteTrustFile(0);
   nodes_.StartNode(0);
   nodes_.RunFor(5s);
   ASSERT_OK(
@@ -329,7 +321,9 @@ TEST_P(CatalogRecoveryTest, RenamesALostCollectionWhoseNameWasCreatedAgain) {
     EXPECT_THAT(nodes_.GetService(i).CheckReadiness(),
                 testing::Not(absl::OkStatus()));
     nodes_.CrashNode(i);
-    WriteTrustFile(i);
+    MemoryFileSystem::Image disk = nodes_.GetFileSystem(i).SaveImage();
+    disk["/data/trust-catalog"] = "";
+    nodes_.GetFileSystem(i).RestoreImage(disk);
   }
   for (int restart = 0; restart < 2; ++restart) {
     StartStoppedNodes();
@@ -390,38 +384,7 @@ TEST_P(CatalogRecoveryTest, ForeignDirectoryBesideEmptyOnesAddsNoCollection) {
   CrashAllAndRestoreStore({});
   for (const size_t index : {0, 1}) nodes_.GetFileSystem(index).Wipe();
   nodes_.GetFileSystem(2).RestoreImage(RunOtherCluster());
-  // A restart makes the empty nodes record the foreign node's process.
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    for (size_t i = 0; i < 3; ++i) nodes_.StartNode(i);
-    nodes_.RunFor(15s);
-    EXPECT_THAT(ListNames(0),
-                IsError(StatusCode::kUnavailable, "that n2 would"));
-    for (size_t i = 0; i < 3; ++i) nodes_.CrashNode(i);
-  }
-  nodes_.GetFileSystem(2).Wipe();
-  ASSERT_NO_FATAL_FAILURE(StartStoppedNodes());
-  EXPECT_THAT(ListNames(0).value(), IsEmpty());
-}
-
-TEST_P(CatalogRecoveryTest, OnlyDirectoryWithTheFirstCollectionRestoresIt) {
-  const std::vector disks = {nodes_.GetFileSystem(0).SaveImage(),
-                             nodes_.GetFileSystem(1).SaveImage()};
-  ASSERT_OK(Create(2, "items"));
-  nodes_.RunFor(1s);
-  CrashAllAndRestoreStore({});
-  for (const size_t i : {0, 1}) nodes_.GetFileSystem(i).RestoreImage(disks[i]);
   for (size_t i = 0; i < 3; ++i) nodes_.StartNode(i);
-  nodes_.RunFor(15s);
-  EXPECT_THAT(ListNames(0).value(), ElementsAre("items"));
-}
-
-TEST_P(CatalogRecoveryTest, TwoForeignDirectoriesAddNoCollectionToANewCluster) {
-  const MemoryFileSystem::Image disk = RunOtherCluster();
-  for (const char* node_id : {"n8", "n9"}) {
-    const size_t machine = nodes_.AddMachine(node_id);
-    nodes_.GetFileSystem(machine).RestoreImage(disk);
-    nodes_.StartNode(machine);
-  }
   nodes_.RunFor(15s);
   ASSERT_OK_AND_ASSIGN(const auto names, ListNames(0));
   // Expected to fail; see journal/bug-empty-etcd-accepts-foreign-catalog.md.
@@ -464,7 +427,6 @@ TEST_P(CatalogRecoveryTest, EmptyNodesAwaitARegisteredDirectoryOfACluster) {
   nodes_.RunFor(15s);
   EXPECT_THAT(CountRows(1, "items"),
               IsError(StatusCode::kUnavailable, "that n0 would"));
-  WriteTrustFile(0);
   nodes_.StartNode(0);
   nodes_.RunFor(5s);
   EXPECT_THAT(ListNames(1).value(), ElementsAre("items"));
@@ -924,10 +886,7 @@ TEST_P(CatalogRecoveryTest, EmptyNodesCountTheMembersThatTheStoreHasLost) {
   // This node knows the collection, but the log has never served it.
   nodes_.AddNode();
   nodes_.RunFor(5s);
-  nodes_.CrashNode(3);
   nodes_.GetStore().RestoreImage({});
-  WriteTrustFile(3);
-  nodes_.StartNode(3);
   for (const size_t index : {1, 2}) {
     nodes_.GetFileSystem(index).Wipe();
     nodes_.StartNode(index);
@@ -1007,7 +966,6 @@ TEST_P(CatalogRecoveryTest, ForcedRecoveryVoidsEarlierButNotLaterDrops) {
   nodes_.CrashNode(2);
   Drop("items");
   CrashAllAndRestoreStore({});
-  WriteTrustFile(2);
   nodes_.StartNode(2);
   nodes_.AddNode();
   nodes_.RunFor(5s);

@@ -43,7 +43,7 @@ CPP_TESTS = {
     ),
     "An empty etcd can accept another cluster's collections": (
         "src/node/catalog_recovery_test.cc",
-        "TwoForeignDirectoriesAddNoCollectionToANewCluster",
+        "ForeignDirectoryBesideEmptyOnesAddsNoCollection",
     ),
     "A write in transit to etcd can rename a collection": (
         "src/cluster/cluster_directory_test.cc",
