@@ -90,6 +90,7 @@ tests of the production classes in the simulation.
 | Audits of real queries restore the recall of each class of search, and the measured recall is that of all nodes' queries. | `test_recall_of_unlike_queries.py`, `MeasuredRecallTest`, `RecallPolicyTest`, `test_recall_of_filtered_searches_is_shown_on_another_node` |
 | Segments of versions 1 and 2 are searched together. | `IsScannedBesideVersionOneInAnyOrder` |
 | Projected codes survive rewrites and lost disks. | `static_load.py`, `test_projected_load.py` |
+| An explicit `nprobe` loses under 1% of the neighbors in its lists. | `LowerBoundTest` |
 | The memory of searches is bounded, whatever their `nprobe` and widening. | `SearchBatcherTest`, `test_scratch_memory_does_not_grow_with_the_tail` |
 | With credentials, clients need TLS and a key, and peers need a certificate. | `test_security.py` |
 | Clients without a key displace nobody, and no web page can use a cluster without keys. | `ConnectionsWithoutAKeyDisplaceOnlyEachOther`, `test_cross_site.py` |

@@ -39,9 +39,9 @@ constexpr ScanMargins kWideMargins = {2, 1.5, 1.5};
 constexpr uint64_t kMinDenseRowCount = 32'000'000;
 constexpr ScanMargins kDenseMargins = {2, 1, 1};
 
-// The first hits lie farthest below their estimates. A default search is not
-// affected, since it orders more rows than these by their distances.
-constexpr uint32_t kMaxWideMarginK = 25;
+// No level adapts the margins of an explicit probe count to the rows, so these
+// also suit sparse ones. See journal/bug-explicit-nprobe-loses-sparse-rows.md.
+constexpr ScanMargins kExplicitMargins = {2, kUnmeasuredMargins.row, 4};
 
 // The hits of a central query are the rows that lie toward it from the centers
 // of their lists, which the default bounds of lists do not expect.
@@ -159,18 +159,15 @@ ScanMargins GetSafeMargins(QueryType type, uint64_t row_count) {
   return row_count <= kMaxWideMarginRowCount ? kWideMargins : ScanMargins{};
 }
 
-ScanMargins GetExplicitMargins(QueryType type, uint64_t row_count, uint32_t k) {
-  const ScanMargins margins =
-      SelectWiderMargins(GetSafeMargins(type, row_count), kUnmeasuredMargins);
-  return k > kMaxWideMarginK ? margins
-                             : SelectWiderMargins(margins, kWideMargins);
+ScanMargins GetExplicitMargins(QueryType type, uint64_t row_count) {
+  return SelectWiderMargins(GetSafeMargins(type, row_count), kExplicitMargins);
 }
 
 ScanMargins GetReferenceMargins(QueryType type, uint64_t row_count) {
   constexpr float kListFactor = 2;
   return SelectWiderMargins(
       {.list = kListFactor * GetSafeMargins(type, row_count).list},
-      kUnmeasuredMargins);
+      kExplicitMargins);
 }
 
 ScanMargins GetCalibrationReferenceMargins(float list_margin) {

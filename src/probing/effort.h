@@ -77,8 +77,8 @@ enum class QueryType : uint8_t {
 // `type` in a collection of `row_count` rows.
 ScanMargins GetSafeMargins(QueryType type, uint64_t row_count);
 
-// Returns those of a search for `k` hits that has an explicit probe count.
-ScanMargins GetExplicitMargins(QueryType type, uint64_t row_count, uint32_t k);
+// Returns those of a search that has an explicit probe count.
+ScanMargins GetExplicitMargins(QueryType type, uint64_t row_count);
 
 // Returns those of the search of all lists with which the levels are compared.
 ScanMargins GetReferenceMargins(QueryType type, uint64_t row_count);

@@ -95,7 +95,7 @@ ScanMargins QueryPlan::ChooseMargins() const {
   const uint64_t row_count = setup_->layout.GetRowCount();
   return setup_->options.is_reference && !is_ranked_
              ? GetReferenceMargins(type, row_count)
-             : GetExplicitMargins(type, row_count, setup_->options.k);
+             : GetExplicitMargins(type, row_count);
 }
 
 void QueryPlan::BeginRound(ProbeRange range,

@@ -184,9 +184,8 @@ TEST(QueryPlanTest, ReferenceScansAllListsWidelyUnderTheFirstThreshold) {
   QueryPlan plan(fixture.setup, fixture.input);
   RouteQuery(fixture, plan);
   EXPECT_EQ(DescribeScan(plan), "lists 0-3 max inf");
-  EXPECT_EQ(
-      plan.GetMargins(),
-      GetExplicitMargins(QueryType::kOrdinary, row_count, fixture.options.k));
+  EXPECT_EQ(plan.GetMargins(),
+            GetExplicitMargins(QueryType::kOrdinary, row_count));
   plan.RecordScan(MakeMatches({{5, 6, 7, 8, 9, 10}}));
   RouteQuery(fixture, plan);
   EXPECT_EQ(DescribeScan(plan), "lists 0-63 max 9");

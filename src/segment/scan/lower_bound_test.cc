@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <random>
 #include <span>
 #include <utility>
 #include <vector>
@@ -41,7 +42,7 @@ double MeasureExplicitRecall(std::span<const SegmentPointer> segments,
                              const RowBatch& queries, uint32_t k) {
   return MeasureRecall(
       segments, queries, k,
-      GetExplicitMargins(QueryType::kOrdinary, /*row_count=*/1'000'000, k));
+      GetExplicitMargins(QueryType::kOrdinary, /*row_count=*/1'000'000));
 }
 
 // Returns `rows` plus the rows of `offsets`, which repeat.
@@ -105,6 +106,38 @@ TEST(LowerBoundTest, LosesUnderOnePercentBesideAnAbsentCategory) {
       centers.GetVectors().GetRow(0));
   EXPECT_GT(MeasureExplicitRecall(
                 TrainAndBuildSegment(rows, /*list_count=*/200), queries, 52),
+            0.99);
+}
+
+// Returns unit rows of a few words, whose frequencies follow Zipf's law and
+// whose weights fall with them, as under TF-IDF.
+RowBatch GenerateSparseRows(size_t row_count, uint64_t seed) {
+  constexpr size_t kDimension = 256;
+  constexpr size_t kWordCount = 5;
+  RowBatch rows =
+      GenerateBatch(Distribution::kNormal, row_count, kDimension, seed);
+  std::ranges::fill(rows.values, 0);
+  std::mt19937_64 random(seed);
+  std::uniform_real_distribution<float> exponent(0,
+                                                 std::log(kDimension + 0.5F));
+  for (size_t row = 0; row < row_count; ++row) {
+    const std::span vector =
+        std::span(rows.values).subspan(row * kDimension, kDimension);
+    for (size_t i = 0; i < kWordCount; ++i) {
+      const float log_rank = exponent(random);
+      vector[static_cast<size_t>(std::exp(log_rank)) - 1] += 0.1F + log_rank;
+    }
+    const auto norm = static_cast<float>(ComputeNorm(vector));
+    for (float& value : vector) value /= norm;
+  }
+  return rows;
+}
+
+TEST(LowerBoundTest, LosesUnderOnePercentOfSparseRows) {
+  const auto segments = TrainAndBuildSegment(
+      GenerateSparseRows(20'000, /*seed=*/1), /*list_count=*/64);
+  EXPECT_GT(MeasureExplicitRecall(
+                segments, GenerateSparseRows(kQueryCount, /*seed=*/2), 52),
             0.99);
 }
 
