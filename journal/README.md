@@ -393,6 +393,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [large-rows-break-selection](bug-large-rows-break-selection.md),
 [least-margin-underprobes-dense-category](bug-least-margin-underprobes-dense-category.md),
 [long-category-hides-promotions](bug-long-category-hides-promotions.md),
+[explicit-nprobe-loses-sparse-rows](bug-explicit-nprobe-loses-sparse-rows.md),
 [long-row-hides-promotions](bug-long-row-hides-promotions.md),
 [long-rows-before-calibration](bug-long-rows-before-calibration.md),
 [mass-delete-misses-recall](bug-mass-delete-misses-recall.md),
@@ -608,6 +609,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 
 ### Overload and latency
 
+[admission-ignores-lookups](bug-admission-ignores-lookups.md),
 [overload-ends-grpc-streams](bug-overload-ends-grpc-streams.md),
 [added-workers-change-hits](bug-added-workers-change-hits.md),
 [filters-block-nodes](bug-filters-block-nodes.md),

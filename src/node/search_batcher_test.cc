@@ -135,6 +135,36 @@ TEST(SearchBatcherTest, QueuesConcurrentLargeSearchesAndAnswersAll) {
   }
 }
 
+TEST(SearchBatcherTest, RefusesLargeSearchesByIdThatCannotStart) {
+  constexpr size_t kSearchCount = 100;
+  MaintainedCollection collection({});
+  collection.UpsertRows(0, 4000);
+  ASSERT_OK(collection.Compact());
+  SimulatedNodes& nodes = collection.GetNodes();
+  const size_t client = collection.GetClientIndex();
+  EventLoop& loop = nodes.GetContext(client).loop;
+
+  // Admitted searches then wait for a read index.
+  nodes.IsolateNode(client);
+  std::vector<Service::Result<std::vector<SearchResult>>> searches;
+  for (RowId id = 0; id < kSearchCount; ++id) {
+    searches.push_back(nodes.GetService(client).Search(
+        MaintainedCollection::kName, {.options = {.k = kMaxK / 2,
+                                                  .probe_count = kMaxListCount,
+                                                  .is_exact = true},
+                                      .arrival_time = loop.GetTime(),
+                                      .hit_options = {.row_id = id}}));
+  }
+  const auto results =
+      nodes.RunTask(client, WaitForAll(loop, std::move(searches)));
+  EXPECT_GT(
+      std::ranges::count_if(results,
+                            [](const auto& result) {
+                              return absl::IsResourceExhausted(result.status());
+                            }),
+      kSearchCount / 2);
+}
+
 size_t CountSharedRoutings(const std::vector<SearchResult>& results) {
   return std::ranges::count(results, true, &SearchResult::is_routing_shared);
 }

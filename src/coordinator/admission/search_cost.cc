@@ -25,6 +25,9 @@ constexpr uint64_t kFilterCopyCount = 2;
 // CPU times besides the scans.
 constexpr Picoseconds kQueryTime = 10us;
 constexpr Picoseconds kHitTime = 300ns;
+// A worker looks up the ID of a hit with attributes in each segment that it
+// reads. See journal/bug-admission-ignores-lookups.md.
+constexpr Picoseconds kRowLookupTime = 1us;
 constexpr Picoseconds kFilterByteTimePerNode = 2ns;
 
 // A filter with frequent matches is not charged for this many evaluations of a
@@ -39,6 +42,13 @@ constexpr size_t kMaxScanRatioCount = 16'384;
 double GetTypicalRowCount(const SearchShape& shape) {
   return std::max(1.0, static_cast<double>(shape.segment_row_count) *
                            shape.probe_count / std::max(shape.list_count, 1U));
+}
+
+// Returns the segments of the shards that a typical query probes.
+double EstimateReadSegmentCount(const SearchShape& shape) {
+  return static_cast<double>(shape.segment_count) *
+         std::min(1.0,
+                  shape.probe_count / static_cast<double>(shape.shard_count));
 }
 
 // A scan evaluates the filter only for rows that are nearer than the k-th match
@@ -69,13 +79,17 @@ SearchCost SearchCostEstimator::EstimateCost(const SearchShape& shape) const {
       (scan_ratio == scan_ratios_.end() ? 1 : scan_ratio->second);
   const uint64_t hit_count = std::min<uint64_t>(
       options.k, shape.segment_row_count + shape.tail_row_count);
+  const Picoseconds attribute_time =
+      options.includes_attributes
+          ? EstimateReadSegmentCount(shape) * kRowLookupTime
+          : Picoseconds{};
   const Picoseconds query_time =
       kQueryTime +
       (row_count * EstimateRowScanTime(options.is_exact, shape.dimension)) +
       ((shape.list_count + shape.tail_row_count) *
        EstimateRowScanTime(/*is_exact=*/false, shape.dimension)) +
-      (hit_count *
-       (kHitTime + EstimateRowScanTime(/*is_exact=*/true, shape.dimension)));
+      (hit_count * (kHitTime + attribute_time +
+                    EstimateRowScanTime(/*is_exact=*/true, shape.dimension)));
   const size_t filter_bytes = options.compiled_filter.size();
   const size_t extra_clause_count =
       std::max(options.filter_clause_count + options.filter_element_count,

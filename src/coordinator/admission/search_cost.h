@@ -44,6 +44,8 @@ struct SearchShape {
   size_t worker_count = 0;
   size_t threads_per_worker = 1;
   size_t max_attribute_record_bytes = 0;
+  size_t segment_count = 0;
+  size_t shard_count = 1;  // Positive.
 };
 
 // Estimates costs, and corrects them by the rows that similar searches have

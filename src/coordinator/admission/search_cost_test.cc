@@ -39,6 +39,19 @@ TEST(SearchCostTest, OnlyOrdinarySingleSearchesAreSmall) {
             0);
 }
 
+TEST(SearchCostTest, ChargesAttributesPerHitAndReadSegment) {
+  const auto estimate_work = [](bool includes_attributes, size_t shard_count) {
+    const SearchOptions options{.k = 100,
+                                .includes_attributes = includes_attributes};
+    SearchShape shape = MakeShape(options);
+    shape.segment_count = 400;
+    shape.shard_count = shard_count;
+    return SearchCostEstimator().EstimateCost(shape).work;
+  };
+  EXPECT_GT(estimate_work(true, 1), 10 * estimate_work(false, 1));
+  EXPECT_LT(5 * estimate_work(true, 400), estimate_work(true, 1));
+}
+
 TEST(SearchCostTest, FollowsTheScannedRowsOfSimilarSearchesOnly) {
   const SearchOptions filtered{.compiled_filter = "x"};
   const SearchOptions unfiltered;

@@ -52,51 +52,37 @@ bool AreComplete(const SearchBatcher::Results& results) {
 Task<SearchBatcher::Results> SearchBatcher::Search(
     std::shared_ptr<Collection> collection, MatrixView queries,
     const SearchOptions& options, MonotonicTime deadline, bool has_successor) {
-  const SearchShape shape = GetShape(*collection, queries, options);
-  const SearchCost cost = cost_estimator_.EstimateCost(shape);
-  const CollectionId collection_id = collection->GetId();
-  const int size_class = cost.GetSizeClass();
-  std::optional<LargeSearchQueue::SearchId> large_id;
+  const SearchShape shape =
+      GetShape(*collection, queries.GetRowCount(), options);
+  Admission admission = PrepareAdmission(shape, deadline);
+  const int size_class = admission.cost.GetSizeClass();
   if (size_class > 0) {
-    large_id = co_await large_searches_.AdmitSearch(
-        {collection_id, cost, options.timeout, deadline, shape.worker_count});
-    if (!large_id.has_value()) co_return MakeOverloadError();
+    if (!co_await AdmitLargeSearch(admission, deadline)) {
+      co_return MakeOverloadError();
+    }
     has_successor = false;  // The successor may have to wait for this search.
   }
   const QueueIterator queue =
       queues_
-          .try_emplace({collection_id, size_class, options},
+          .try_emplace({shape.collection_id, size_class, options},
                        PendingBatch(context_.loop))
           .first;
   PendingBatch& batch = queue->second.pending;
   batch.has_burst_ended = batch.expects_request && !has_successor;
   batch.expects_request = has_successor;
   PostScheduling(queue);
-  if (size_class == 0 &&
-      !small_searches_.TryAdmit(collection_id,
-                                cost.byte_count + cost.attribute_byte_count,
-                                context_.loop.GetTime())) {
+  if (size_class == 0 && !TryAdmitSmallSearch(admission)) {
     co_return MakeOverloadError();
   }
 
-  const MonotonicTime arrival_time = deadline - options.timeout;
   const Promise<Results> promise(context_.loop);
   batch.collection = std::move(collection);
   batch.requests.push_back(
-      {CreateQueryInputs(queries),
-       [this, promise, collection_id, cost, large_id, arrival_time,
-        worker_count = shape.worker_count](Results results) {
-         const MonotonicTime now = context_.loop.GetTime();
-         if (large_id.has_value()) {
-           large_searches_.RemoveSearch(*large_id, AreComplete(results));
-         } else {
-           small_searches_.Release(collection_id,
-                                   cost.byte_count + cost.attribute_byte_count,
-                                   now - arrival_time, now, worker_count);
-         }
+      {CreateQueryInputs(queries), [this, promise, admission](Results results) {
+         ReleaseSearch(admission, results);
          promise.Resolve(std::move(results));
        }});
-  batch.arrival_times.push_back(arrival_time);
+  batch.arrival_times.push_back(admission.arrival_time);
   batch.query_count += queries.GetRowCount();
   batch.latest_deadline = std::max(batch.latest_deadline, deadline);
   batch.deadline = std::max(
@@ -113,25 +99,81 @@ Task<SearchBatcher::Results> SearchBatcher::Search(
   co_return results;
 }
 
+Task<SearchBatcher::Results> SearchBatcher::RunUnbatchedSearch(
+    const Collection& collection, const SearchOptions& options,
+    MonotonicTime deadline, std::function<Task<Results>()> run) {
+  const SearchShape shape = GetShape(collection, /*query_count=*/1, options);
+  Admission admission = PrepareAdmission(shape, deadline);
+  if (admission.cost.GetSizeClass() > 0) {
+    if (!co_await AdmitLargeSearch(admission, deadline)) {
+      co_return MakeOverloadError();
+    }
+  } else if (!TryAdmitSmallSearch(admission)) {
+    co_return MakeOverloadError();
+  }
+  Results results = co_await run();
+  ReleaseSearch(admission, results);
+  if (AreComplete(results)) cost_estimator_.RecordResults(shape, *results);
+  co_return results;
+}
+
+SearchBatcher::Admission SearchBatcher::PrepareAdmission(
+    const SearchShape& shape, MonotonicTime deadline) const {
+  return {.collection_id = shape.collection_id,
+          .cost = cost_estimator_.EstimateCost(shape),
+          .arrival_time = deadline - shape.options.timeout,
+          .worker_count = shape.worker_count};
+}
+
+Task<bool> SearchBatcher::AdmitLargeSearch(Admission& admission,
+                                           MonotonicTime deadline) {
+  admission.large_id = co_await large_searches_.AdmitSearch(
+      {admission.collection_id, admission.cost,
+       deadline - admission.arrival_time, deadline, admission.worker_count});
+  co_return admission.large_id.has_value();
+}
+
+bool SearchBatcher::TryAdmitSmallSearch(const Admission& admission) {
+  return small_searches_.TryAdmit(admission.collection_id,
+                                  admission.GetByteCount(),
+                                  context_.loop.GetTime());
+}
+
+void SearchBatcher::ReleaseSearch(const Admission& admission,
+                                  const Results& results) {
+  if (admission.large_id.has_value()) {
+    large_searches_.RemoveSearch(*admission.large_id, AreComplete(results));
+    return;
+  }
+  const MonotonicTime now = context_.loop.GetTime();
+  small_searches_.Release(admission.collection_id, admission.GetByteCount(),
+                          now - admission.arrival_time, now,
+                          admission.worker_count);
+}
+
 SearchShape SearchBatcher::GetShape(const Collection& collection,
-                                    MatrixView queries,
+                                    size_t query_count,
                                     const SearchOptions& options) const {
   const Snapshot& snapshot = collection.GetLatestSnapshot();
   const auto layout = context_.fanout.GetLayout(snapshot);
-  return {.collection_id = collection.GetId(),
-          .options = options,
-          .query_count = queries.GetRowCount(),
-          .dimension = snapshot.manifest->settings().dimension(),
-          .probe_count = GetInitialProbeCount(snapshot, *layout, options),
-          .list_count = layout->GetMaxListCount(),
-          .segment_row_count = layout->GetRowCount(),
-          .tail_row_count = snapshot.tail.GetRowCount(),
-          .worker_count = layout->GetWorkerCount(),
-          .threads_per_worker = context_.executor.GetConcurrency(),
-          .max_attribute_record_bytes =
-              GetMaxHitRecordBytes(snapshot.manifest->settings().attributes(),
-                                   options.includes_attributes,
-                                   options.only_attribute_name.has_value())};
+  return {
+      .collection_id = collection.GetId(),
+      .options = options,
+      .query_count = query_count,
+      .dimension = snapshot.manifest->settings().dimension(),
+      .probe_count = GetInitialProbeCount(snapshot, *layout, options),
+      .list_count = layout->GetMaxListCount(),
+      .segment_row_count = layout->GetRowCount(),
+      .tail_row_count = snapshot.tail.GetRowCount(),
+      .worker_count = layout->GetWorkerCount(),
+      .threads_per_worker = context_.executor.GetConcurrency(),
+      .max_attribute_record_bytes = GetMaxHitRecordBytes(
+          snapshot.manifest->settings().attributes(),
+          options.includes_attributes, options.only_attribute_name.has_value()),
+      .segment_count = static_cast<size_t>(snapshot.manifest->segments_size()),
+      .shard_count = std::max<size_t>(
+                         snapshot.manifest->shard_map().boundaries_size(), 2) -
+                     1};
 }
 
 void SearchBatcher::PostScheduling(QueueIterator queue) {

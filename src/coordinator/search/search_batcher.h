@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -42,7 +43,27 @@ class SearchBatcher {
                        MatrixView queries, const SearchOptions& options,
                        MonotonicTime deadline, bool has_successor = false);
 
+  // Admits one query like Search, but leaves its execution to `run`, which must
+  // yield by `deadline`.
+  Task<Results> RunUnbatchedSearch(const Collection& collection,
+                                   const SearchOptions& options,
+                                   MonotonicTime deadline,
+                                   std::function<Task<Results>()> run);
+
  private:
+  // What one request occupies from its admission until ReleaseSearch.
+  struct Admission {
+    uint64_t GetByteCount() const {
+      return cost.byte_count + cost.attribute_byte_count;
+    }
+
+    CollectionId collection_id = 0;
+    SearchCost cost;
+    MonotonicTime arrival_time;
+    size_t worker_count = 0;
+    std::optional<LargeSearchQueue::SearchId> large_id;  // Once it has started.
+  };
+
   struct PendingBatch {
     explicit PendingBatch(EventLoop& loop) : early_rankings(loop) {}
 
@@ -78,8 +99,15 @@ class SearchBatcher {
 
   using QueueIterator = std::map<Key, Queue>::iterator;
 
-  SearchShape GetShape(const Collection& collection, MatrixView queries,
+  SearchShape GetShape(const Collection& collection, size_t query_count,
                        const SearchOptions& options) const;
+
+  Admission PrepareAdmission(const SearchShape& shape,
+                             MonotonicTime deadline) const;
+  // These two return whether the search may start.
+  Task<bool> AdmitLargeSearch(Admission& admission, MonotonicTime deadline);
+  bool TryAdmitSmallSearch(const Admission& admission);
+  void ReleaseSearch(const Admission& admission, const Results& results);
 
   // Calls ScheduleBatch once the requests that arrived together are queued.
   void PostScheduling(QueueIterator queue);

@@ -68,12 +68,12 @@ Task<SelectingSearcher::Results> SelectingSearcher::Search(
     request.defers_attributes = true;
   }
   if (hit_options.row_id.has_value()) {
-    SIVF_CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit,
-                             AdmitPinnedSearch());
-    const RowId id = *hit_options.row_id;
-    co_return co_await ReadFreshSnapshot(
-        context_.fanout, *request.collection, deadline,
-        [&](const ReadScope& scope) { return SearchById(request, scope, id); });
+    SIVF_CO_ASSIGN_OR_RETURN(
+        const SearchOptions first_round,
+        HitSelection(request.options, hit_options).PlanRound());
+    co_return co_await batcher_.RunUnbatchedSearch(
+        *request.collection, first_round, deadline,
+        [&] { return PinAndSearchById(request, *hit_options.row_id); });
   }
   while (true) {
     Results results = co_await SearchByVectors(request, queries);
@@ -121,6 +121,14 @@ Task<SelectingSearcher::Results> SelectingSearcher::SearchByVectors(
   sampler_.RecordSearch(request.collection, queries, request.options, results,
                         request.hit_options);
   co_return results;
+}
+
+Task<SelectingSearcher::Results> SelectingSearcher::PinAndSearchById(
+    Request& request, RowId id) {
+  SIVF_CO_ASSIGN_OR_RETURN(const Semaphore::Permit permit, AdmitPinnedSearch());
+  co_return co_await ReadFreshSnapshot(
+      context_.fanout, *request.collection, request.deadline,
+      [&](const ReadScope& scope) { return SearchById(request, scope, id); });
 }
 
 Task<SelectingSearcher::Results> SelectingSearcher::SearchById(

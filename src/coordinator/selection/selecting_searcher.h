@@ -13,10 +13,10 @@
 
 namespace sivf {
 
-// Runs the searches that have HitOptions, each on one snapshot. The first round
-// of a search by vector is batched and admitted like any other search. Later
-// rounds and searches by ID run alone on their pinned snapshot. The selected
-// hits are audited. Use it on the event loop.
+// Runs the searches that have HitOptions, each on one snapshot. Each is
+// admitted by the cost of its first round, which a search by vector also
+// batches. Later rounds and searches by ID run alone on their pinned snapshot.
+// The selected hits are audited. Use it on the event loop.
 class SelectingSearcher {
  public:
   using Results = SearchBatcher::Results;
@@ -57,6 +57,8 @@ class SelectingSearcher {
     // No further round of any query waits for these segments. Ascending.
     std::vector<SegmentId> unanswered_segment_ids;
   };
+
+  Task<Results> PinAndSearchById(Request& request, RowId id);
 
   // These two yield OutOfRange if the snapshot expires between the rounds.
   Task<Results> SearchByVectors(Request& request, MatrixView queries);
