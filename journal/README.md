@@ -397,6 +397,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [long-row-hides-promotions](bug-long-row-hides-promotions.md),
 [long-rows-before-calibration](bug-long-rows-before-calibration.md),
 [mass-delete-misses-recall](bug-mass-delete-misses-recall.md),
+[mean-of-few-rows-scans-all-lists](bug-mean-of-few-rows-scans-all-lists.md),
 [measured-recall-shares-quantization-loss](bug-measured-recall-shares-quantization-loss.md),
 [miss-factor-outlasts-cause](bug-miss-factor-outlasts-cause.md),
 [overload-raises-effort-level](bug-overload-raises-effort-level.md),
