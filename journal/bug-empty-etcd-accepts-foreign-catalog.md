@@ -37,3 +37,6 @@ The bug deletes nothing, while the fix added a step to a released recovery proce
 
 **No rule refuses two directories.** An etcd that is emptied while its nodes are stopped is one loss, so any two of those nodes must restore the catalog without an operator, also beside new, empty nodes.
 Calling that etcd and those nodes a new cluster changes no byte of any disk or message.
+
+An independent model-run review found no rule that refutes this: it would need an input that the two cases do not share, which only the operator can give, as a configured ID or as consent after each loss of etcd.
+For a single directory a fix exists, `2f5b3f29`, so that case is open by a choice of cost and not by impossibility.

@@ -46,3 +46,6 @@ B can use the very directories of A: the only difference is that two more direct
 That includes the logs' epochs, which were the untried idea. In both histories, n0's log is a prefix of the one that ended in the drop. Epochs differ only if the original has held an election since the copy,
 and the drop would have to carry its log position, whereas dropped IDs are stored as ranges precisely to keep nothing per drop. The clone's n0 may also have run, as in the open test. That is what both undone commits
 tested for, and it equals A with a kill of n0 between its registration and the save of its file.
+
+An independent model-run review confirmed that no rule tells A from B, so the 404 stays unless A may await an operator, but found that the final loss of the rows does not follow.
+**Left to try:** both histories differ from an ordinary missed drop in that etcd itself lacked the drop, so a node could keep the quarantine entry of such a drop until an operator deletes it, instead of for 7 days or until the disk fills.

@@ -21,4 +21,7 @@ The surviving disks differ only in that segment's checksum, since the merge has 
 
 Returning to the stale state instead discards the later writes that running nodes hold. A union of both states revives every row that was deleted in between. Only the operator can weigh that, so both states are kept.
 
+An independent model-run review found that this holds only for what is stored today, since the two histories look equal only because the merge forgets the deleted ID.
+**Left to try:** while a replica is excluded, keep the changed IDs and the edits since its last index with the spare checkpoint, as an import's record does; the recovery could then take each row of a lost segment that has not changed since from the stale files.
+
 **Tests.** `StaleReplicaTest`. The same trial on real processes now exports all 2,500 rows without `--allow-partial`. `RecoveryKeepsTheRowsThatOnlyAStaleReplicaHolds` is expected to fail.

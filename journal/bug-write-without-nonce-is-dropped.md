@@ -25,4 +25,7 @@ The digest now ignores the order of attributes, of a clause's operators and of a
 **What remains.** Two copies that send *equal* requests, with a change of the row between them. The node then receives the same bytes as for a retry of the first, which must get 200 and must not be applied.
 So only a refusal of all requests without a nonce closes it. Two different requests also have equal digests once in 2^32 cases. `tests/known_bugs/test_writes_without_nonce.py` is expected to fail.
 
+An independent model-run review refuted "only a refusal of all requests": 500 `UNKNOWN`, which means that this copy was not applied but an earlier one may have been, is true in both histories.
+**Left to try:** return it for a duplicate without a nonce unless its rows are known to be unchanged since the first copy, at the cost that a real retry after such a change gets `UNKNOWN` instead of 200.
+
 **Tests.** `tests/test_write_retries.py`, and `SessionTableTest.IgnoresContentDigestsInSessionsOfEarlierReleases`.

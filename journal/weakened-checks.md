@@ -143,3 +143,17 @@ The controller retries a transient error for two minutes within the same job. Th
 | The cluster simulations use large rewrite steps | Small steps beside concurrent clients. One seed took 81 s against 60, and its cause is only presumed. | That seed needs an explanation first. `RewriteSimulationTest` has small steps and faults. |
 | The test of the [late exclusion of a silent etcd member](bug-silent-etcd-member-excluded-late.md) is a non-strict expected failure | **Any regression of that fix**, which has no other test | It races with a real timer, so an ordinary test would fail under load. It needs a simulated clock. |
 | Tests skip without a tmpfs, a user namespace or AVX2 | Their whole subject, on such a machine | A failure would depend on the machine's permissions and processor. |
+
+## Third review
+
+An independent model-run review read the existing assertions that were changed after `a90ce7a0`. It ran nothing.
+
+| Check | Verdict |
+|---|---|
+| A restoring collection applies 300 updates by filter, instead of refusing the 257th | Justified: the limit was raised. The rows are checked more strictly, since each update depends on the previous one, and the old ones matched no row. **Weaker for the refusal:** only `RestoreRecordTest` reaches it, with deletes by filter, and no test of a restore sees the HTTP 429. |
+| `test_edit_limits.py` sends 80 MB of updates by ID, instead of 20 updates by filter | As strict: it remains a strict expected failure with the same timeouts, now `release_only`. Both former cases have ordinary tests. The README's other two triggers, 16,384 updates by filter and the memory budget, have no expected failure. |
+| A repeated import after a `chmod` and a delete must fail, instead of succeeding | As strict: it requires the message, the same rows and no open job. The behavior changed to that of any resumed import, which docs/import.md states. Success after a `chmod` is still tested, with `--job` and after a commit. |
+| Filtered searches probe more lists on average, instead of for each query | **Weaker**, but [the old check required the bug](bug-broad-filter-probes-most-lists.md). A single query that fails to widen now shows only in the mean recall, whose limit is unchanged. An upper bound for a filter of all rows is new. |
+| `probe_rule_test.cc` and `effort_test.cc` no longer require wide margins, no cutoff and headroom of every filtered search | **Weaker for the first round**, by the same design. Further rounds must have wide margins and no cutoff. The recall of broad filters fell from about 0.995 to 0.975. |
+| The drop on full disks has 120 s instead of 15, and is `release_only` | Stricter overall: it was a non-strict expected failure, which could not fail on that timeout. |
+| The expected failures for writes without a nonce and for a write in transit are narrower; the one for a retry's version is removed | Justified: each former case is now an ordinary test. |
