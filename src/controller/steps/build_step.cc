@@ -182,7 +182,8 @@ Task<absl::StatusOr<Segments>> BuildSegments(const Scope& scope, BuildPlan plan,
                                           ? 1
                                           : kShardTasksPerWorker,
                     .shared_task_count = ChooseConcurrency(scope.term, plan),
-                    .pacing = plan.pacing};
+                    .pacing = plan.pacing,
+                    .repeats_slow_tasks = true};
   for (const TaskInput& input : plan.inputs) {
     schedule.tasks.push_back({input.shard_node_ids, input.row_count});
   }

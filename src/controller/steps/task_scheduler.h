@@ -30,6 +30,10 @@ struct Schedule {
   // These nodes take any task once their own queue is empty.
   NodeIds helper_node_ids;
   Pacing pacing = Pacing::kFullSpeed;
+  // At full speed, an idle node that could have taken a slow task runs it too,
+  // and the first success cancels the other attempt. Requires that two attempts
+  // at a task may both succeed. See journal/bug-slow-worker-delays-import.md.
+  bool repeats_slow_tasks = false;
 };
 
 // Makes one attempt at the task `index` in `scope`. `node_id` has a free slot
