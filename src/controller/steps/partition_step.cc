@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/logging.h"
+#include "controller/policy/shard_policy.h"
 #include "controller/steps/planning.h"
 #include "controller/steps/task_scheduler.h"
 #include "controller/steps/worker_calls.h"
@@ -18,6 +19,13 @@ namespace {
 // worker's tasks can move only if it has several.
 constexpr uint64_t kMaxRunBytes = uint64_t{256} << 20;
 constexpr uint64_t kMinRunsPerWorker = 4;
+
+// Each build reads a piece of every run, so the pieces shrink as the rows grow.
+// Below this size, reading one costs more than copying it in a merge. See
+// journal/bug-import-reads-quadratic-pieces.md.
+constexpr uint64_t kMinPieceBytes = uint64_t{32} << 10;
+constexpr uint64_t kMinSavedReadCount = 1000;  // Per merge.
+constexpr uint64_t kMergedRangesPerRun = 2;    // The files of a full run.
 
 // The second task reads while the first assigns lists.
 constexpr size_t kTasksPerWorker = 2;
@@ -149,6 +157,71 @@ void RowPartition::AppendSources(
   }
 }
 
+Task<absl::Status> RowPartition::MergeRuns(uint64_t segment_count) {
+  const uint64_t row_bytes =
+      scope_.term.GetManifest()->settings().dimension() * sizeof(float);
+  std::map<NodeId, uint64_t> row_counts;
+  for (size_t i = 0; i < runs_.size(); ++i) {
+    row_counts[runs_[i].node_id] += inputs_[i].row_count;
+  }
+  Schedule schedule{.name = "merging partitioned rows"};
+  std::vector<const proto::RunSet*> run_sets;
+  for (const proto::RunSet& run_set : run_sets_) {
+    const uint64_t row_count = row_counts[run_set.node_id()];
+    const uint64_t read_count =
+        std::min(row_count, segment_count * run_set.run_ids_size());
+    if (read_count >= segment_count + kMinSavedReadCount &&
+        row_count * row_bytes < read_count * kMinPieceBytes) {
+      schedule.tasks.push_back({{run_set.node_id()}, row_count});
+      run_sets.push_back(&run_set);
+    }
+  }
+  if (run_sets.empty()) co_return absl::OkStatus();
+  SIVF_CO_RETURN_IF_ERROR(co_await RunSchedule(
+      scope_, std::move(schedule),
+      [&](const Scope& scope, size_t index, const NodeId& node_id) {
+        return MergeRunSet(scope, *run_sets[index], row_counts[node_id]);
+      }));
+  run_sets_ = GroupRunsByHolder(&Run::readable_run_id);
+  co_return absl::OkStatus();
+}
+
+// A failure leaves the runs unmerged. If the worker has merged them anyway,
+// their first read fails, and they count as lost.
+Task<absl::Status> RowPartition::MergeRunSet(const Scope& scope,
+                                             const proto::RunSet& run_set,
+                                             uint64_t row_count) {
+  // The worker reads the ranges in order, so each of its files has few of them.
+  const ListSizes sizes(list_row_counts_);
+  const uint64_t range_count = kMergedRangesPerRun * run_set.run_ids_size();
+  const ListBoundaries ranges = DivideIntoSegments(
+      sizes, 0, model_.list_count(),
+      1 + (sizes.CountRows(0, model_.list_count()) / range_count));
+  TaskInput input{.row_count = row_count};
+  for (size_t i = 0; i + 1 < ranges.size(); ++i) {
+    proto::RowSource& source = input.sources.emplace_back();
+    *source.mutable_runs() = run_set;
+    source.mutable_lists()->set_begin(ranges[i]);
+    source.mutable_lists()->set_end(ranges[i + 1]);
+  }
+  proto::PartitionRowsRequest request;
+  *request.mutable_model() = model_;
+  *request.mutable_replaced_runs() = run_set;
+  const auto response = co_await CallPartitionRows(scope, run_set.node_id(),
+                                                   input, std::move(request));
+  if (!response.ok()) {
+    LogWarning("collection %s: the runs of node %s stay unmerged: %s",
+               scope.term.GetCollection()->GetName(), run_set.node_id(),
+               GetMessage(response.status()));
+    co_return scope.CheckActive();
+  }
+  for (Run& run : runs_) {
+    if (run.node_id != run_set.node_id()) continue;
+    run.readable_run_id = response->run_id();
+  }
+  co_return absl::OkStatus();
+}
+
 Task<absl::Status> RowPartition::RestoreRuns() {
   if (runs_.empty()) {
     const uint64_t row_bytes =
@@ -163,12 +236,11 @@ Task<absl::Status> RowPartition::RestoreRuns() {
     co_await ForgetLostRuns();
     SIVF_CO_RETURN_IF_ERROR(scope_.CheckActive());
     SIVF_CO_RETURN_IF_ERROR(co_await CreateMissingRuns());
-    std::vector<proto::RunSet> run_sets = GroupRunsByHolder();
     absl::Status status;
-    if (needs_join_) status = co_await JoinIds(run_sets);
+    if (needs_join_) status = co_await JoinIds(GroupRunsByHolder(&Run::run_id));
     if (status.ok()) {
       needs_join_ = false;
-      run_sets_ = std::move(run_sets);
+      run_sets_ = GroupRunsByHolder(&Run::readable_run_id);
     }
     if (status.ok() || attempt == kMaxJoinAttempts) co_return status;
     co_await backoff.Wait(scope_.term.GetLoop());
@@ -177,7 +249,7 @@ Task<absl::Status> RowPartition::RestoreRuns() {
 
 Task<> RowPartition::ForgetLostRuns() {
   std::vector<Task<absl::StatusOr<proto::RunSet>>> calls;
-  for (const proto::RunSet& expected : GroupRunsByHolder()) {
+  for (const proto::RunSet& expected : GroupRunsByHolder(&Run::run_id)) {
     calls.push_back(CallWorker(scope_, expected.node_id(), kListRuns,
                                proto::ListRunsRequest(), kListTimeout));
   }
@@ -191,7 +263,8 @@ Task<> RowPartition::ForgetLostRuns() {
   // costs the builders an attempt. So one loss discards all runs of the worker.
   std::set<NodeId> failed_ids;
   for (const Run& run : runs_) {
-    if (!run.node_id.empty() && !run_ids.contains(run.run_id)) {
+    if (!run.node_id.empty() && !(run_ids.contains(run.run_id) &&
+                                  run_ids.contains(run.readable_run_id))) {
       failed_ids.insert(run.node_id);
     }
   }
@@ -224,6 +297,7 @@ Task<absl::Status> RowPartition::CreateMissingRuns() {
   needs_join_ = may_repeat_ids_;
   SIVF_CO_ASSIGN_OR_RETURN(Schedule schedule,
                            MakeSchedule(scope_.term, "partitioning rows"));
+  schedule.repeats_slow_tasks = true;
   for (const size_t i : indexes) {
     schedule.tasks.push_back({inputs_[i].local_node_ids, inputs_[i].row_count});
   }
@@ -250,8 +324,7 @@ Task<absl::Status> RowPartition::CreateRun(const Scope& scope, size_t index,
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> RowPartition::JoinIds(
-    const std::vector<proto::RunSet>& run_sets) {
+Task<absl::Status> RowPartition::JoinIds(std::vector<proto::RunSet> run_sets) {
   scope_.ReportProgress("removing repeated IDs");
   SIVF_CO_ASSIGN_OR_RETURN(const NodeIds workers, SelectWorkers(scope_.term));
   const uint64_t count = (CountRows(inputs_) / kIdsPerJoin) + 1;
@@ -262,10 +335,13 @@ Task<absl::Status> RowPartition::JoinIds(
       });
 }
 
-std::vector<proto::RunSet> RowPartition::GroupRunsByHolder() const {
+std::vector<proto::RunSet> RowPartition::GroupRunsByHolder(
+    uint64_t Run::* id) const {
   std::map<NodeId, proto::RunSet> by_holder;
+  std::set<uint64_t> added_ids;
   for (const Run& run : runs_) {
-    if (!run.node_id.empty()) by_holder[run.node_id].add_run_ids(run.run_id);
+    if (run.node_id.empty() || !added_ids.insert(run.*id).second) continue;
+    by_holder[run.node_id].add_run_ids(run.*id);
   }
   std::vector<proto::RunSet> run_sets;
   for (auto& [node_id, run_set] : by_holder) {

@@ -30,6 +30,10 @@ class RowPartition {
   // error, every call yields it.
   Task<absl::Status> PrepareRuns();
 
+  // Merges the runs of each worker on which `segment_count` builds would read
+  // many small pieces. Requires a successful PrepareRuns, and no running build.
+  Task<absl::Status> MergeRuns(uint64_t segment_count);
+
   // Makes the next PrepareRuns ask the holders for their runs.
   void ReportUnreadableRun() { needs_check_ = true; }
 
@@ -46,6 +50,8 @@ class RowPartition {
     NodeId node_id;  // Empty if the run does not exist.
     uint64_t run_id = 0;
     bool is_counted = false;
+    // The run that has its rows. After a merge, `run_id` serves only joins.
+    uint64_t readable_run_id = run_id;
   };
 
   Task<absl::Status> RestoreRuns();
@@ -55,8 +61,11 @@ class RowPartition {
   absl::StatusOr<NodeId> ChooseRunHolder(const NodeId& preferred_id) const;
   Task<absl::Status> CreateRun(const Scope& scope, size_t index,
                                NodeId node_id);
-  Task<absl::Status> JoinIds(const std::vector<proto::RunSet>& run_sets);
-  std::vector<proto::RunSet> GroupRunsByHolder() const;
+  Task<absl::Status> JoinIds(std::vector<proto::RunSet> run_sets);
+  Task<absl::Status> MergeRunSet(const Scope& scope,
+                                 const proto::RunSet& run_set,
+                                 uint64_t row_count);
+  std::vector<proto::RunSet> GroupRunsByHolder(uint64_t Run::* id) const;
 
   const Scope& scope_;
   std::vector<TaskInput> inputs_;  // Grouped, once `runs_` has one for each.

@@ -153,6 +153,9 @@ Task<absl::StatusOr<Segments>> BuildShardSegments(const Scope& scope,
                                                   uint64_t segment_rows) {
   SIVF_CO_RETURN_IF_ERROR(co_await partition.PrepareRuns());
   const ListSizes sizes(partition.GetListRowCounts());
+  SIVF_CO_RETURN_IF_ERROR(co_await partition.MergeRuns(std::max<uint64_t>(
+      plan.holders.size(),
+      sizes.CountRows(0, plan.model.list_count()) / segment_rows)));
   const Segments no_segments;
   co_return co_await BuildListRanges(scope, plan, sizes, no_segments,
                                      &partition, segment_rows);

@@ -11,6 +11,7 @@
 #include "worker/files/part_file.h"
 #include "worker/tasks/partition_tasks.h"
 #include "worker/tasks/row_stream.h"
+#include "worker/tasks/run_access.h"
 
 namespace sivf {
 namespace {
@@ -25,6 +26,15 @@ uint64_t HashRowId(RowId id) {
   for (const auto& [shift, factor] : kRounds)
     id = (id ^ (id >> shift)) * factor;
   return id;
+}
+
+Task<> RemoveRunFiles(FileStore& store, const RowRun& run) {
+  for (const RowRun::SortedFile& sorted : run.files) {
+    const FileKey key = GetFileKey(sorted.file);
+    const auto lock = co_await store.LockFile(key);
+    // Garbage collection repeats a failed removal.
+    (co_await store.RemoveFile(key)).IgnoreError();
+  }
 }
 
 // Buffers a stream of rows, and writes each full buffer ordered by list.
@@ -87,14 +97,7 @@ class RunWriter {
     co_return run_id;
   }
 
-  Task<> RemoveFiles() {
-    for (const RowRun::SortedFile& sorted : run_->files) {
-      const FileKey key = GetFileKey(sorted.file);
-      const auto lock = co_await task_.context.store.LockFile(key);
-      // Garbage collection repeats a failed removal.
-      (co_await task_.context.store.RemoveFile(key)).IgnoreError();
-    }
-  }
+  const RowRun& GetRun() const { return *run_; }
 
  private:
   struct BufferedRow {
@@ -211,14 +214,19 @@ Task<absl::StatusOr<proto::PartitionRowsResponse>> PartitionRows(
                              std::span(radii.mutable_data(), radii.size())));
     co_return response;
   }
+  SIVF_CO_ASSIGN_OR_RETURN(const auto replaced_runs,
+                           FindRuns(task, request.replaced_runs()));
   RunWriter writer(task, request);
   const absl::Status status =
       co_await ConsumeRows(task, stream, writer, count_view);
   if (!status.ok()) {
-    co_await writer.RemoveFiles();
+    co_await RemoveRunFiles(task.context.store, writer.GetRun());
     co_return status;
   }
   response.set_run_id(co_await writer.RegisterRun());
+  for (const std::shared_ptr<RowRun>& run : replaced_runs) {
+    co_await RemoveRunFiles(task.context.store, *run);
+  }
   co_return response;
 }
 
