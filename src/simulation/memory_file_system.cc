@@ -219,7 +219,14 @@ absl::StatusOr<std::unique_ptr<File>> MemoryFileSystem::OpenFile(
     ApplyOperation({.added_path = added_path, .inode = *inode});
   }
   SIVF_RETURN_IF_ERROR(inode.status());
+  if (mode != OpenMode::kCreate) ++open_counts_[path.extension().string()];
   return std::make_unique<MemoryFile>(*this, *inode, path, mode);
+}
+
+size_t MemoryFileSystem::GetOpenCount(const std::string& extension) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = open_counts_.find(extension);
+  return entry == open_counts_.end() ? 0 : entry->second;
 }
 
 absl::StatusOr<FileVersion> MemoryFileSystem::GetFileVersion(const Path& path) {

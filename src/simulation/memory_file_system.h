@@ -45,6 +45,9 @@ class MemoryFileSystem final : public FileSystem {
   absl::StatusOr<DiskSpace> GetDiskSpace(const Path& directory) override;
   uint64_t GetUnreadablePageCount() const override { return 0; }
 
+  // Counts the opens of existing files with `extension`, such as ".run".
+  size_t GetOpenCount(const std::string& extension) const;
+
   void LosePower(UnsyncedChanges changes = UnsyncedChanges::kKeepRandomSubset);
 
   // Returns the current contents, including those that are not durable.
@@ -116,6 +119,7 @@ class MemoryFileSystem final : public FileSystem {
   Entries entries_;
   Entries durable_entries_;
   std::vector<DirectoryOperation> unsynced_operations_;
+  std::map<std::string, size_t> open_counts_;  // By extension.
   uint64_t last_inode_number_ = 0;
   uint64_t capacity_bytes_ = 0;
   bool are_descriptors_exhausted_ = false;

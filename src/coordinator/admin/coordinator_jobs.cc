@@ -327,8 +327,9 @@ Task<absl::Status> Coordinator::AddImportPart(ImportPart part) {
     SIVF_CO_RETURN_IF_ERROR(
         (co_await job.collection->Propose(extension, deadline)).status());
   }
-  const absl::Status status = co_await StagePart(
-      context_, directory_, registry_.GetLogService(), request, deadline, info);
+  const absl::Status status =
+      co_await StagePart(context_, directory_, registry_.GetLogService(),
+                         *manifest, request, deadline, info);
   // The worker's directory has vanished, which must not read as a missing job.
   if (absl::IsNotFound(status)) {
     co_return absl::UnavailableError(status.message());

@@ -6,6 +6,7 @@
 
 #include "cluster/zone_map.h"
 #include "metadata/job_edits.h"
+#include "metadata/manifest.h"
 #include "metadata/task_methods.h"
 #include "metadata/worker_methods.h"
 
@@ -20,10 +21,31 @@ constexpr size_t kMaxAttempts = 3;  // For the first holder, and for each copy.
 // Leaves room in a message for the envelope of a relay.
 constexpr size_t kMaxStagedBytes = kMaxMessageBytes - (size_t{1} << 20);
 
-// Returns the live workers in random order, but this node first. Without a
-// lease this node is last, since the controller takes its parts for lost.
+// Storing a part on the node that received it saves a transfer, but an upload
+// through few nodes must not fill their disks. See
+// journal/bug-import-fills-one-disk.md.
+bool HasTooManyParts(const proto::Job& job, const NodeId& node_id,
+                     size_t worker_count) {
+  constexpr int kMaxSampleCount = 4096;
+  constexpr size_t kExtraPartCount = 16;
+  // 1.5 times a worker's share of two copies.
+  constexpr size_t kMaxCopyCount = 3;
+  const int sample_count = std::min(job.parts_size(), kMaxSampleCount);
+  const size_t held_count = std::count_if(
+      job.parts().end() - sample_count, job.parts().end(),
+      [&](const proto::ImportPartInfo& part) {
+        return part.node_id() == node_id || part.copy_node_id() == node_id;
+      });
+  return held_count >=
+         kExtraPartCount + (kMaxCopyCount * sample_count / worker_count);
+}
+
+// Returns the live workers in random order, but this node first. It is last if
+// it has too many parts of `job`, which may be null. So it is without a lease,
+// since the controller takes its parts for lost.
 std::vector<NodeId> ListStagingNodes(const NodeContext& context,
                                      const ClusterDirectory& directory,
+                                     const proto::Job* job,
                                      bool is_local_node_reachable) {
   const std::shared_ptr<const ClusterView> view = directory.GetView();
   std::vector<NodeId> node_ids;
@@ -39,9 +61,12 @@ std::vector<NodeId> ListStagingNodes(const NodeContext& context,
   std::ranges::shuffle(node_ids,
                        std::mt19937_64(context.loop.GenerateRandomBits()));
   if (is_local_node_usable) {
-    node_ids.insert(
-        directory.IsStoreAvailable() ? node_ids.begin() : node_ids.end(),
-        context.node_id);
+    const bool is_first =
+        directory.IsStoreAvailable() &&
+        (job == nullptr ||
+         !HasTooManyParts(*job, context.node_id, node_ids.size() + 1));
+    node_ids.insert(is_first ? node_ids.begin() : node_ids.end(),
+                    context.node_id);
   }
   return node_ids;
 }
@@ -141,6 +166,7 @@ class PartStaging {
 Task<absl::Status> StagePart(const NodeContext& context,
                              const ClusterDirectory& directory,
                              LogService& log_service,
+                             const proto::Manifest& manifest,
                              const proto::StageImportPartRequest& request,
                              MonotonicTime deadline,
                              proto::ImportPartInfo& part) {
@@ -153,8 +179,8 @@ Task<absl::Status> StagePart(const NodeContext& context,
   }
   // No task could read the part from a node that accepts no calls.
   const bool is_reachable = co_await log_service.ProbeIncomingCalls();
-  std::vector<NodeId> node_ids =
-      ListStagingNodes(context, directory, is_reachable);
+  std::vector<NodeId> node_ids = ListStagingNodes(
+      context, directory, FindJob(manifest, request.job_id()), is_reachable);
   if (node_ids.size() < 2) {
     co_return absl::UnavailableError(absl::StrFormat(
         "%d workers are live, but a part is stored on 2", node_ids.size()));

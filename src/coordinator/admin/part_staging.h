@@ -16,12 +16,14 @@
 
 namespace sivf {
 
-// Stores the rows of `request` on a worker, which is this node if possible, and
-// copies them to a second one. Sets the file and the holders of `part`. Yields
-// OK only with both copies, and InvalidArgument if no message can hold them.
+// Stores the rows of `request` on a worker, and copies them to a second one.
+// The first is this node if possible, unless `manifest` shows that it has too
+// many of the job's parts. Sets the file and the holders of `part`. Yields OK
+// only with both copies, and InvalidArgument if no message can hold them.
 Task<absl::Status> StagePart(const NodeContext& context,
                              const ClusterDirectory& directory,
                              LogService& log_service,
+                             const proto::Manifest& manifest,
                              const proto::StageImportPartRequest& request,
                              MonotonicTime deadline,
                              proto::ImportPartInfo& part);
