@@ -185,6 +185,7 @@ Each entry records one design decision or one bug: the problem, the options with
 - [400 workers](400-workers.md): rehearsals and runs at the full fan-out.
 - [Throughput on 40 machines](cluster-throughput.md): reaching 100,000 queries/s with release 0.1.0.
 - [Throughput on one machine](one-machine-throughput.md): where a node's CPU time went.
+- [The cost of each job and call at two sizes](costs-at-two-sizes.md): and a prediction for 3 billion rows.
 - [Costs that grew faster than the node count](scaling.md): 50 to 400 processes on one machine.
 - [One core against Faiss](faiss-comparison.md): finding Faiss's best configuration.
 - [What features cost searches](feature-cost.md): TLS, attributes and jobs beside searches.
@@ -303,6 +304,8 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [hdf5-reads-unchecked-source](bug-hdf5-reads-unchecked-source.md),
 [hdf5-sources-imported-twice](bug-hdf5-sources-imported-twice.md),
 [hdf5-unopened-sources-become-zeros](bug-hdf5-unopened-sources-become-zeros.md),
+[import-fills-one-disk](bug-import-fills-one-disk.md),
+[import-reads-quadratic-pieces](bug-import-reads-quadratic-pieces.md),
 [import-closed-stderr](bug-import-closed-stderr.md),
 [import-codes-across-shards](bug-import-codes-across-shards.md),
 [import-csv-block-boundary](bug-import-csv-block-boundary.md),
@@ -368,6 +371,7 @@ Each `bug-NAME.md` has the symptom, the cause, the fix and the test.
 [spill-skips-replay-check](bug-spill-skips-replay-check.md),
 [updates-fail-long-import](bug-updates-fail-long-import.md),
 [tensor-column-is-passed-over](bug-tensor-column-is-passed-over.md),
+[slow-worker-delays-import](bug-slow-worker-delays-import.md),
 [uploading-imports-block-jobs](bug-uploading-imports-block-jobs.md)
 
 ### Recall and search results
