@@ -11,4 +11,7 @@ Never lowering the levels of several models would have covered both cases. But a
 
 **Cost.** A retraining of several models scans more lists than it needs until its end.
 
+**Open.** A model-run test of this fix found the same cause when a compaction removes a model: on 1.05M × 32 rows, recall@1000 was 0.889 until the next calibration, in one run.
+The headroom applies only when a model is added. Applying it in `GetEffortLevels` is untried. `ProbeInputsTest.LevelsRiseWhenAFittedModelIsRemoved` is expected to fail.
+
 **Tests.** `RetrainingSearchTest.NoCalibrationIsFittedOnTwoModels` and `CalibrationPolicyTest.ProvisionalLevelsExceedThoseOfSeveralModels`.

@@ -1,6 +1,7 @@
 #include "metadata/probe_inputs.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <array>
@@ -20,6 +21,22 @@ TEST(ProbeInputsTest, LevelExceedsEveryMarginOfAnEarlierRelease) {
   EXPECT_EQ(get_level(), 44);
   manifest.mutable_calibration()->add_replayed_margins(14);
   EXPECT_EQ(get_level(), kAllListsLevel);
+}
+
+// A known issue: levels that were fitted on two models are too low for one.
+TEST(ProbeInputsTest, LevelsRiseWhenAFittedModelIsRemoved) {
+  proto::Manifest manifest;
+  manifest.mutable_calibration()->add_stored_row_levels(3);
+  for (const char* fingerprint : {"first", "second"}) {
+    manifest.add_models()->set_fingerprint(fingerprint);
+    manifest.add_segments()->set_fingerprint(fingerprint);
+    manifest.mutable_calibration()->add_fingerprints(fingerprint);
+  }
+  ASSERT_EQ(GetEffortLevels(manifest).GetCalibratedLevel({}), 3);
+  manifest.mutable_models()->RemoveLast();
+  manifest.mutable_segments()->RemoveLast();
+  const EffortLevel level = GetEffortLevels(manifest).GetCalibratedLevel({});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(level, 3), "level");
 }
 
 TEST(ProbeInputsTest, IgnoresAPruningThatNoCalibrationSelects) {

@@ -29,6 +29,10 @@ CPP_TESTS = {
         "src/node/retraining_search_test.cc",
         "CoordinatorRanksTheListsOnce",
     ),
+    "Recall falls for a while after a second model is removed": (
+        "src/metadata/probe_inputs_test.cc",
+        "LevelsRiseWhenAFittedModelIsRemoved",
+    ),
     "A batch's scan of fresh rows takes 7 MB": (
         "src/tail/tail_memory_test.cc",
         "ScratchMemoryDoesNotGrowWithRowCount",
